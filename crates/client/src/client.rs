@@ -1,6 +1,7 @@
 //! The handle that applications hold.
 
 use crate::abandoned::{Abandoned, Tracked};
+use crate::crowds::Route;
 use crate::link::{Frames, Outcome};
 use crate::map::{Lane, Map};
 use crate::once::Senders;
@@ -169,12 +170,14 @@ impl Client {
         let Some(first) = commands.first() else {
             return Ok(Vec::new());
         };
-        let across = |_| (Vec::new(), Command::across(first.slot, &[], commands, true));
-        let (before, exec) = match multi_and_exec(first.slot, commands) {
-            plain if self.map.dialer.home.is_scatterback() => plain.unwrap_or_else(across),
-            plain => plain?,
+        let reply = match multi_and_exec(first.slot, commands) {
+            Ok((before, exec)) => self.run(&before, exec, true).await,
+            Err(_) if self.map.dialer.home.is_scatterback() => {
+                Box::pin(self.trade(first.slot, &[], (commands, true), true)).await
+            }
+            Err(error) => Err(error),
         };
-        match self.run(&before, exec, true).await? {
+        match reply? {
             Reply::Array(replies) => Ok(replies),
             other => Err(unexpected(other)),
         }
@@ -241,9 +244,8 @@ impl Client {
                     other => return Err(unexpected(other)),
                 }
             }
-            let reply = self
-                .call(Command::across(slot, &tokens, &decide().await?, true))
-                .await;
+            let commands = decide().await?;
+            let reply = self.trade(slot, &tokens, (&commands, true), true).await;
             for watch in &mut watches {
                 watch.end().await;
             }
@@ -366,15 +368,35 @@ impl Client {
         retries: bool,
     ) -> Result<Reply, Error> {
         let commands = before.get(1..).unwrap_or(std::slice::from_ref(command));
-        let run_at = |home| async move {
-            let across = Command::across(home, &[], commands, !before.is_empty());
-            let mut request = self.request(&[], across, retries).await?;
-            let result = request.run(&self.map).await;
-            request.end(result)
-        };
+        let run_at = |home| self.trade(home, &[], (commands, !before.is_empty()), retries);
         match run_at(command.slot).await {
             Err(Error::Server(why)) if let Some(home) = home_asked_for(&why) => run_at(home).await,
             result => result,
+        }
+    }
+
+    /// Runs commands across slots, at the home of their first key or wherever their crowd meets.
+    async fn trade(
+        &self,
+        own: Slot,
+        watched: &[[Vec<u8>; 2]],
+        (commands, is_transaction): (&[Command], bool),
+        retries: bool,
+    ) -> Result<Reply, Error> {
+        let home = &self.map.dialer.home;
+        let mut route = match retries {
+            true => home.route(own, commands),
+            false => Route::fixed(own),
+        };
+        loop {
+            let across = Command::across_by(route, watched, commands, is_transaction);
+            let mut request = self.request(&[], across, retries).await?;
+            let result = request.run(&self.map).await;
+            let result = request.end(result);
+            match (result.as_ref().err()).and_then(|it| home.crowds.reroute(route, commands, it)) {
+                Some(next) => route = next,
+                None => return result,
+            }
         }
     }
 

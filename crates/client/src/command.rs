@@ -1,6 +1,7 @@
 //! A command, and its form on the wire.
 
 use crate::Slot;
+use crate::crowds::Route;
 use scatterback_resp::shape::Keys;
 use scatterback_resp::slot::SlotRange;
 use scatterback_resp::words::parse_integer;
@@ -78,8 +79,22 @@ impl Command {
         commands: &[Command],
         is_transaction: bool,
     ) -> Command {
+        Command::across_by(Route::fixed(home), watched, commands, is_transaction)
+    }
+
+    /// The same for a request that may travel with others.
+    pub fn across_by(
+        route: Route,
+        watched: &[[Vec<u8>; 2]],
+        commands: &[Command],
+        is_transaction: bool,
+    ) -> Command {
+        let home = route.home;
         let mut all = Command::keyless("ACROSS").number(home.index() as i64);
         let front = all.clone();
+        for (word, is_said) in [("ROAMING", route.is_roaming), ("JOINING", route.is_joining)] {
+            all = if is_said { all.arg(word) } else { all };
+        }
         for [key, token] in watched {
             all = all.arg("WATCHED").arg(key).arg(token);
         }
@@ -209,7 +224,7 @@ impl Command {
         let is_transaction = loop {
             match words.next()? {
                 b"WATCHED" => _ = words.nth(1),
-                b"RESUMED" => {}
+                b"RESUMED" | b"ROAMING" | b"JOINING" => {}
                 b"CALL" => break false,
                 b"EXEC" => break true,
                 _ => return None,

@@ -3,10 +3,11 @@
 //! Addresses are reused, so each new connection asks its node which cluster it is of. Nothing else
 //! is sent or believed until the answer is the right one.
 
-use crate::Reply;
 use crate::access::denied;
 use crate::connect::{Network, Tcp};
+use crate::crowds::{Crowds, Route};
 use crate::witnesses::{Asking, Witnesses};
+use crate::{Command, Reply, Slot};
 use scatterback_names::{Host, addresses};
 use scatterback_protocol::level::{FeatureLevel, FeatureLevels, OLDEST_PEER, UPGRADE_STEP};
 use std::net::SocketAddr;
@@ -23,6 +24,8 @@ pub struct Home {
     pub(crate) network: Arc<dyn Network>,
     /// What its connections for reads share.
     pub witnesses: Arc<Witnesses>,
+    /// Where its requests across slots meet others that want the same keys.
+    pub crowds: Crowds,
     known: Mutex<Known>,
 }
 
@@ -76,6 +79,7 @@ impl Home {
             seeds: seeds.to_vec(),
             network: Arc::new(Tcp),
             witnesses: Arc::default(),
+            crowds: Crowds::default(),
             known: Mutex::default(),
         }
     }
@@ -93,6 +97,14 @@ impl Home {
     /// As far as the connections so far have shown. Some nodes may then be of release 0.5.0.
     pub fn is_below_level_9(&self) -> bool {
         self.known().level < FeatureLevel::RELEASE_0_6.0.into()
+    }
+
+    /// For the first attempt at these commands across slots, under a name that only this process knows.
+    pub fn route(&self, own: Slot, commands: &[Command]) -> Route {
+        match self.known().level < FeatureLevel::HEAVY_LOADS.0.into() {
+            true => Route::fixed(own),
+            false => self.crowds.route(own, commands),
+        }
     }
 
     /// A node has shown that the cluster has reached this level.

@@ -57,6 +57,7 @@ mod also_named;
 mod client;
 mod command;
 mod connect;
+mod crowds;
 mod door;
 mod home;
 mod informants;
@@ -83,6 +84,7 @@ pub use scatterback_protocol::Slot;
 pub mod routing {
     pub use crate::access::is_denial;
     pub use crate::connect::{Network, Stream, Tcp, dial};
+    pub use crate::crowds::Route;
     pub use crate::home::Home;
     pub use crate::informants::{Follower, Informants, OVERDUE, SILENCE_MAX, next_map};
     pub use crate::once::{Senders, Ticket};

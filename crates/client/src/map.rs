@@ -32,9 +32,9 @@ const POLL_TIMEOUT: Duration = Duration::from_millis(20);
 /// node.
 const POLLS_PER_NODE: usize = 16;
 
-/// For each node. More transactions than this may watch at once, but then some open a connection
-/// each.
+/// For each node. More are kept only for a while, since the requests of a convoy end together and come back together.
 const SPARES_MAX: usize = 32;
+const SPARES_KEPT_FOR: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub struct Map {
@@ -52,8 +52,8 @@ pub struct Map {
 #[derive(Debug, Default)]
 struct Links {
     by_lane: [Option<Link>; 2],
-    /// Each has served a `WATCH`, and waits for the next.
-    spares: Vec<Link>,
+    /// Each has served a `WATCH` or a request across slots until then, and waits for the next.
+    spares: Vec<(Instant, Link)>,
 }
 
 /// Each node gets one connection for each of these, when first needed.
@@ -192,7 +192,7 @@ impl Map {
         let spare = self
             .links()
             .get_mut(&node)
-            .and_then(|links| links.spares.pop());
+            .and_then(|links| Some(links.spares.pop()?.1));
         spare
             .filter(|link| !link.is_closed())
             .unwrap_or_else(|| Link::open(node, self.dialer.clone(), None))
@@ -201,9 +201,10 @@ impl Map {
     pub fn keep_spare(&self, node: SocketAddr, link: Link) {
         let mut links = self.links();
         let spares = &mut links.entry(node).or_default().spares;
-        if spares.len() < SPARES_MAX {
-            spares.push(link);
-        }
+        let now = Instant::now();
+        spares.push((now, link));
+        let unused = spares.partition_point(|it| it.0 + SPARES_KEPT_FOR <= now);
+        spares.drain(..unused.min(spares.len().saturating_sub(SPARES_MAX)));
     }
 
     /// Returns only if the client is refused at its start.

@@ -11,10 +11,10 @@ use crate::families::transactions::Transaction;
 use crate::jobs::{Reruns, Ticket};
 use crate::pubsub::{Publisher, Subscribed};
 use crate::shared::{Config, Shared};
+use crate::trades;
 use crate::watches::Watched;
 use freshness::Freshness;
 use scatterback_protocol::machine::ClientId;
-use scatterback_protocol::trade::TradeId;
 use scatterback_protocol::{Addr, Time};
 use scatterback_spec::Command;
 use scatterback_spec::Role;
@@ -75,7 +75,7 @@ pub struct Front {
     /// If it has become a job. So can a request that is blocked, or is a trade.
     pub job: Option<Ticket>,
     /// Dropping it ends the trade.
-    pub trade: Option<Arc<TradeId>>,
+    pub trade: Option<Arc<trades::Ticket>>,
     /// What it is blocked for.
     pub wait: Option<Box<Wait>>,
     pub stage: Stage,
@@ -123,6 +123,11 @@ impl Front {
             Stage::Listing(listing) => listing.footprint(),
             _ => self.wait.as_ref().map_or(0, |it| it.footprint),
         }
+    }
+
+    /// Whether its request has had an effect, although it has no reply yet.
+    pub fn has_taken_effect(&self) -> bool {
+        self.is_flushing() || self.trade.as_ref().is_some_and(|it| it.has_arrived())
     }
 
     pub fn is_flushing(&self) -> bool {

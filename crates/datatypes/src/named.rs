@@ -246,6 +246,10 @@ impl Named {
 
     // The rest is for a trade, once it is shrunk.
 
+    pub fn keys(&self) -> impl Iterator<Item = &[u8]> {
+        self.names.iter().map(|it| self.key(it))
+    }
+
     pub fn only_adds(&self) -> bool {
         self.fields().all(|it| it & TAKEN != 0)
             && self.names.iter().all(|it| it.class <= Class::Adds)

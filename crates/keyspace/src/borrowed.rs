@@ -57,8 +57,25 @@ impl Borrowed {
         self.entries.contains_key(key)
     }
 
-    /// Takes in an entry of this slot. A key that has none comes as a tombstone.
+    /// Whether its copy says that there is no such key.
+    pub fn is_absent(&self, key: &[u8]) -> bool {
+        self.find(key).is_some_and(|it| it.kind == Kind::Tombstone)
+    }
+
+    /// Takes in an entry of this slot. A key that has none comes as a tombstone. What a convoy has written since it
+    /// asked for that stays.
     pub fn add(&mut self, slot: Slot, entry: Write) {
+        let (key, copy) = self.copy(slot, entry);
+        self.entries.entry(key).or_insert(copy);
+    }
+
+    /// Takes in one of the writes that [`Self::share_out`] has given, for the next request of a convoy.
+    pub fn overwrite(&mut self, slot: Slot, write: Write) {
+        let (key, copy) = self.copy(slot, write);
+        self.entries.insert(key, copy);
+    }
+
+    fn copy(&mut self, slot: Slot, entry: Write) -> (Vec<u8>, WriteList) {
         let mut alias_of = |id| {
             let alias = self.aliases.entry((slot, id)).or_insert_with(|| {
                 self.collections.push((slot, id));
@@ -74,7 +91,7 @@ impl Borrowed {
         };
         let mut copy = WriteList::default();
         push_renamed(&mut copy, entry, &[], alias_of);
-        self.entries.insert(key, copy);
+        (key, copy)
     }
 
     /// Each step frees one copy.

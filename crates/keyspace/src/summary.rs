@@ -85,3 +85,36 @@ pub struct Summary {
     pub(crate) counts: [u32; 3],
     pub(crate) expired_fields: u64,
 }
+
+impl Default for Summary {
+    /// That of no request, to which others can be [added](Self::add).
+    fn default() -> Summary {
+        Summary {
+            only_removes: true,
+            has_used_time: false,
+            has_met_later: false,
+            work: 0,
+            only_expiries: None,
+            newest_seen: Seq(0),
+            first_expiry_ms: None,
+            awaited: Vec::new(),
+            counts: [0; 3],
+            expired_fields: 0,
+        }
+    }
+}
+
+impl Summary {
+    /// For trades that have run, and take effect together.
+    pub fn add(&mut self, other: &Summary) {
+        self.only_removes &= other.only_removes;
+        self.has_used_time |= other.has_used_time;
+        let both = self
+            .first_expiry_ms
+            .into_iter()
+            .chain(other.first_expiry_ms);
+        self.first_expiry_ms = both.min();
+        self.counts = std::array::from_fn(|at| self.counts[at] + other.counts[at]);
+        self.expired_fields += other.expired_fields;
+    }
+}

@@ -165,14 +165,6 @@ impl Clients {
         announcing::go_on(host.log(), &mut self.shared);
         wake = wake.min(jobs::poll(clock.now, host, &mut self.shared));
         wake = wake.min(trades::poll(clock.now, host, &mut self.shared));
-        while let Some(client) =
-            (self.shared.jobs.next_woken()).or_else(|| self.shared.trades.woken.pop())
-        {
-            if self.scheduler.held_until(client).is_some() {
-                self.shared.waiters.offer_reserved(client);
-                self.scheduler.schedule(client);
-            }
-        }
         self.shared.timer.begin_turn();
         // The sweeper goes first, or clients could keep the log too backlogged for its deletions.
         let mut context = sweeper::Context {
@@ -182,8 +174,18 @@ impl Clients {
             arena: &mut self.arena,
         };
         self.sweeper.sweep(&mut context);
-        if scatterback_commands::lookahead::advance_forerunners(&mut context) {
+        if scatterback_commands::lookahead::advance_forerunners(&mut context)
+            | trades::drive(&mut context)
+        {
             wake = clock.now;
+        }
+        while let Some(client) =
+            (self.shared.jobs.next_woken()).or_else(|| self.shared.trades.woken.pop())
+        {
+            if self.scheduler.held_until(client).is_some() {
+                self.shared.waiters.offer_reserved(client);
+                self.scheduler.schedule(client);
+            }
         }
         wake = wake.min(self.take_turns(clock, host));
         wake = wake.min(self.wake_behind_departed(clock.now));

@@ -406,7 +406,7 @@ impl Connection {
     pub fn is_in_doubt(&self) -> bool {
         self.output.first_gate().is_some()
             || self.output.awaits_delivery()
-            || self.session.front.is_flushing()
+            || self.session.front.has_taken_effect()
     }
 
     /// Ends the connection after the replies that are released. Silence is the only true answer to
@@ -626,7 +626,7 @@ impl Connection {
     /// Says that the front request had no effect. Of a `FLUSHALL` that has begun, that would be a
     /// lie.
     fn refuse(&mut self, mut text: &str, tally: Tally, context: &mut Context) {
-        if self.session.front.is_flushing() {
+        if self.session.front.has_taken_effect() {
             return self.abort();
         }
         let args = self.input.args(context.arena);

@@ -28,6 +28,32 @@ pub fn home_asked_for(refusal: &str) -> Option<Slot> {
     digits.parse::<u16>().ok()?.try_into().ok()
 }
 
+/// Many trades want one key, and are to meet at one home (rule: convoys-are-serial).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Crowd {
+    #[n(0)]
+    pub home: Slot,
+    /// The key's [checksum](crate::checksum::checksum).
+    #[n(1)]
+    pub key: u32,
+}
+
+impl Crowd {
+    /// For a request that has said `ROAMING`. It has had no effect.
+    pub fn refusal(self) -> String {
+        format!("CONVOY {} {}", self.home, self.key)
+    }
+
+    /// The reverse.
+    pub fn named_in(refusal: &str) -> Option<Crowd> {
+        let (home, key) = refusal.strip_prefix("CONVOY ")?.split_once(' ')?;
+        Some(Crowd {
+            home: home.parse::<u16>().ok()?.try_into().ok()?,
+            key: key.parse().ok()?,
+        })
+    }
+}
+
 /// One attempt at a trade. It is stored in promises and verdicts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 pub struct TradeId {
@@ -118,6 +144,12 @@ pub enum TradeStep {
     /// The trade has its place in the line for a key, but that stands still. It needs feature level 11.
     #[n(13)]
     Waiting,
+    /// The trade has had to join such a line. It needs feature level 11.
+    #[n(14)]
+    Crowded(#[n(0)] Crowd),
+    /// A convoy gets no vote, since the riders with these numbers are refused so. It needs feature level 11.
+    #[n(15)]
+    Without(#[n(0)] Vec<(u32, String)>),
 }
 
 /// Lock these keys, and send their entries.
@@ -143,6 +175,9 @@ pub struct Borrow {
     pub looks_back_ns: Option<u64>,
     #[n(6)]
     pub claim: Claim,
+    /// It is a convoy of many, which others that meet it are to join.
+    #[cbor(n(7), default)]
+    pub is_crowd: bool,
 }
 
 /// If the loan is unbroken, save these writes as intents. After the last, promise them, end the loan, and vote.
@@ -175,6 +210,26 @@ pub struct Prepare {
     pub fields: Option<Vec<(u64, u64)>>,
     /// The worst that its commands do to the elements of one of the `named` keys.
     #[n(20)]
+    pub removal: Option<Removal>,
+    /// For a convoy, these take the place of `named`, in the order in which they count. It needs feature level 11.
+    #[n(10)]
+    pub riders: Option<Vec<Rider>>,
+}
+
+/// What one request of a convoy has named in a slot. The fields are as in [`Prepare`].
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Rider {
+    #[n(0)]
+    pub number: u32,
+    #[n(1)]
+    pub claim: Claim,
+    #[cbor(n(2), with = "blob")]
+    pub named: Bytes,
+    #[n(3)]
+    pub marks: Vec<u8>,
+    #[n(4)]
+    pub fields: Vec<(u64, u64)>,
+    #[n(5)]
     pub removal: Option<Removal>,
 }
 
@@ -231,7 +286,16 @@ impl TradeMessage {
         use TradeStep::*;
         match self.step {
             Borrow(_) | Prepare(_) | Hold(_) | Commit | Abort | Unknown => self.slot,
-            Lent { .. } | Yes(_) | No(_) | Ask | Done | Busy | Wanted | Waiting => self.trade.home,
+            Lent { .. }
+            | Yes(_)
+            | No(_)
+            | Ask
+            | Done
+            | Busy
+            | Wanted
+            | Waiting
+            | Crowded(_)
+            | Without(_) => self.trade.home,
         }
     }
 
@@ -239,8 +303,11 @@ impl TradeMessage {
     pub fn bytes(&self) -> usize {
         64 + match &self.step {
             TradeStep::Borrow(Borrow { keys: bytes, .. })
-            | TradeStep::Lent { entries: bytes, .. }
-            | TradeStep::Prepare(Prepare { writes: bytes, .. }) => bytes.len(),
+            | TradeStep::Lent { entries: bytes, .. } => bytes.len(),
+            TradeStep::Prepare(Prepare { writes, riders, .. }) => {
+                let of = |it: &Rider| 96 + it.named.len() + 18 * it.fields.len();
+                writes.len() + riders.iter().flatten().map(of).sum::<usize>()
+            }
             _ => 0,
         }
     }

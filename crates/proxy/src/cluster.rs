@@ -33,6 +33,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 /// For each node and caller. More clients than this may watch or block at once, but then some open
 /// a connection each.
 const SPARES_MAX: usize = 32;
+const SPARES_KEPT_FOR: Duration = Duration::from_secs(1);
 
 pub struct Cluster {
     /// How long a request is tried.
@@ -76,7 +77,32 @@ pub struct Cluster {
     spares: RefCell<HashMap<(Node, Caller), Vec<Link>>>,
 }
 
-type Pool = Vec<Rc<Link>>;
+#[derive(Default)]
+struct Pool {
+    /// These may be in use.
+    taken: Vec<Rc<Link>>,
+    free: Vec<Rc<Link>>,
+    /// The most that have been seen in use since the free ones were last thinned out, and when that was.
+    peak: (usize, Option<Instant>),
+}
+
+impl Pool {
+    /// The requests of a convoy end together, and their clients come back together. So links are kept for a while.
+    fn take(&mut self, open: impl FnOnce() -> Rc<Link>) -> Rc<Link> {
+        let now = Instant::now();
+        let is_due = (self.peak.1).is_none_or(|it| it + SPARES_KEPT_FOR <= now);
+        if self.free.is_empty() || is_due {
+            (self.free).extend(self.taken.extract_if(.., |it| Rc::strong_count(it) == 1));
+            self.peak.0 = self.peak.0.max(self.taken.len());
+        }
+        if is_due {
+            self.free.truncate(SPARES_MAX.max(self.peak.0));
+            self.peak = (0, Some(now));
+        }
+        let free = std::iter::from_fn(|| self.free.pop()).find(|it| it.is_idle());
+        self.taken.push_mut(free.unwrap_or_else(open)).clone()
+    }
+}
 
 /// Clients share a link only if they are the same in this. So the nodes check each request against
 /// its own user, and answer in its own protocol.
@@ -384,12 +410,8 @@ impl Cluster {
             })),
         };
         if lane == Lane::Alone {
-            let (mut alone, mut spares) = (self.alone.borrow_mut(), 0..SPARES_MAX);
-            let pool = alone.entry((node, caller)).or_default();
-            let is_free = |link: &Rc<Link>| Rc::strong_count(link) == 1;
-            pool.retain(|it| !is_free(it) || it.is_idle() && spares.next().is_some());
-            let free = pool.iter().find(|it| is_free(it)).cloned();
-            return free.unwrap_or_else(|| pool.push_mut(open()).clone());
+            let mut alone = self.alone.borrow_mut();
+            return alone.entry((node, caller)).or_default().take(open);
         }
         let mut shared = self.shared.borrow_mut();
         let link = shared.entry((node, caller, lane)).or_insert_with(open);

@@ -25,6 +25,7 @@ listed_enum! {
         ReadWitnessed,
         ReadConfirmedAfterwards,
         WatchFailed,
+        ConvoyArrived,
         JobCommitted,
         JobBroken,
         WriteHeldForJob,

@@ -500,6 +500,14 @@ listed_enum! {
         SweepWrittenAhead,
         /// A participant votes although its keys were taken back (rule: trades-lock-first).
         VoteWithoutLoan,
+        /// Each request of a convoy runs on the copies as they were lent (rule: convoys-are-serial).
+        RiderSeesNoEarlierWrite,
+        /// A write within a convoy leaves the watches of the later requests alone (rule: convoys-are-serial).
+        RiderBreaksNoWatch,
+        /// A convoy takes effect although one of its requests has got a receipt meanwhile (rule: convoys-are-serial).
+        ConvoyIgnoresReceipt,
+        /// A convoy's requests are not judged by their stamps (rule: convoys-are-serial).
+        RidersAreNeverLate,
         /// A participant votes before its promise is saved (rule: trades-lock-first).
         VoteBeforeSaved,
         /// A home tells of a verdict that is not saved (rule: trades-lock-first).

@@ -19,6 +19,7 @@ impl Snapshot for Report {
         metrics.gauge("node_jobs_under_way", clients.jobs, "Long requests that are running, or wait for their turn");
         metrics.gauge("node_job_bytes", clients.job_bytes, "Memory that counts against --job-memory");
         metrics.counter("node_trades", clients.trade_counts.finished, "Requests across slots that this node has run");
+        metrics.counter("node_convoys", clients.trade_counts.convoys, "Groups in which some of those have gone together, since they wanted the same keys");
         metrics.counter("node_trade_repeats", clients.trade_counts.repeated, "Attempts at those that met a rival or a silent master, and were made again");
         metrics.gauge("node_trades_in_doubt", clients.trade_counts.promises, "Writes of requests across slots that wait for their outcome, counted once for each slot");
         metrics.counter("node_jobs", clients.job_counts.begun, "Requests that were too long for the serving thread");

@@ -119,8 +119,16 @@ fn unwrapped(args: Args<'_>) -> Args<'_> {
         Some(([once, ..], rest @ [_, ..])) if is(once, "once") => rest,
         _ => args,
     };
-    match args {
-        [across, _, call, _, ..] if is(across, "across") && is(call, "call") => &args[3..],
+    let routing = args
+        .iter()
+        .skip(2)
+        .take_while(|it| is(it, "roaming") || is(it, "joining"));
+    match args.get(2 + routing.count()..) {
+        Some([call, rest @ ..])
+            if is(args[0], "across") && is(call, "call") && !rest.is_empty() =>
+        {
+            rest
+        }
         _ => args,
     }
 }

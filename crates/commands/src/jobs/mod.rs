@@ -26,6 +26,7 @@ pub use reruns::Reruns;
 pub use run::Reach;
 pub use scatterback_workers::{Limits, Pace};
 pub use task::Task;
+pub(crate) use task::Words;
 
 use crate::commit::Progress;
 use crate::host::{Access, Host};

@@ -152,9 +152,25 @@ impl OwnedTask {
 }
 
 impl Words {
-    fn args<'a>(&'a self, arena: &'a Bump) -> Args<'a> {
+    /// For a request that is short enough to be copied at once.
+    pub(crate) fn of(args: Args) -> Words {
+        let mut end = 0;
+        let ends = args.iter().map(|it| {
+            end += it.len();
+            end
+        });
+        Words {
+            ends: ends.collect(),
+            text: args.concat(),
+        }
+    }
+
+    pub(crate) fn each(&self) -> impl ExactSizeIterator<Item = &[u8]> {
         let mut start = 0;
-        let word = |&end: &usize| &self.text[std::mem::replace(&mut start, end)..end];
-        arena.alloc_slice_fill_iter(self.ends.iter().map(word))
+        (self.ends.iter()).map(move |&end| &self.text[std::mem::replace(&mut start, end)..end])
+    }
+
+    fn args<'a>(&'a self, arena: &'a Bump) -> Args<'a> {
+        arena.alloc_slice_fill_iter(self.each())
     }
 }

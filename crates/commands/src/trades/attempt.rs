@@ -1,5 +1,6 @@
 //! What a home says to the participants of one attempt at a trade. Each has one message under way at a time.
 
+use super::convoy::{CROWD_MIN, Ticket};
 use super::order::Needs;
 use super::run::{Ran, Run};
 use super::{BATCH_BYTES, FREED_A_TURN, KEY_WORK, MESSAGE_WORK, PATIENCE, PATIENCE_MAX, TURN_WORK};
@@ -11,13 +12,15 @@ use scatterback_protocol::machine::ClientId;
 use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::stamp::{LATE, Undated};
 use scatterback_protocol::trade::{
-    Borrow, Claim, DatedClaim, LoanId, Prepare, TradeId, TradeMessage, TradeStep,
+    Borrow, Claim, Crowd, DatedClaim, LoanId, Prepare, Rider, TradeId, TradeMessage, TradeStep,
 };
 use scatterback_protocol::{LogId, Slot, Time};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+/// A first attempt may make so many collections in each slot.
+const NEW_IDS: u32 = 64;
 const KEYS_AT_ONCE: usize = 256;
 /// A participant is told of so many fields in one message. With more, any change of their keys counts.
 const FIELDS_MAX: usize = 1 << 14;
@@ -45,10 +48,13 @@ pub struct SpentCopies(Vec<Box<dyn Iterator<Item = ()> + Send>>);
 
 pub struct Attempt {
     pub id: TradeId,
-    pub client: ClientId,
+    /// A convoy has none.
+    pub client: Option<ClientId>,
+    pub riders: usize,
+    pub may_ride: bool,
     /// Which of its session's requests it is for.
     pub request: u64,
-    pub ticket: Weak<TradeId>,
+    pub ticket: Weak<Ticket>,
     /// Its place among the clients that have hung up.
     pub number: u64,
     pub stamp: Timed,
@@ -79,6 +85,10 @@ pub struct Terms {
     pub failing_since: Option<Time>,
     /// For how long it waits for a participant.
     pub patience: Duration,
+    /// It has met a crowd, and so waits for a convoy.
+    pub has_met_crowd: bool,
+    /// It has turned out to be unfit for one.
+    pub goes_alone: bool,
 }
 
 #[derive(Default)]
@@ -88,6 +98,8 @@ pub enum Phase {
     Borrowing,
     /// It has asked nobody yet, and waits for older attempts.
     Queued,
+    /// It has asked nobody, and wants these keys in a convoy.
+    Joining(BTreeMap<Slot, WriteList>),
     /// Its commands are running as a job, or are held.
     Running(Arc<Run>),
     /// It sends the writes, and collects the votes. With the writes of the home's own record.
@@ -124,6 +136,12 @@ pub struct Progress {
     pub only_expiries: Option<u64>,
     /// Another request has met one of its locks.
     pub is_wanted: bool,
+    /// The one with the lowest home that it has been told of.
+    pub crowd: Option<Crowd>,
+    /// Those that have said no with an error.
+    pub refusers: BTreeSet<Slot>,
+    /// The riders that participants have refused, by their numbers.
+    pub left_out: BTreeMap<u32, String>,
 }
 
 #[derive(Default)]
@@ -138,6 +156,7 @@ pub struct Party {
     round: u32,
     pub wanted: WriteList,
     pub unsent: VecDeque<WriteList>,
+    pub riders: Vec<Rider>,
 }
 
 impl Attempts {
@@ -166,9 +185,9 @@ impl Attempts {
         let running = scripts.filter(|it| match it.progress.phase {
             Phase::Borrowing | Phase::Queued => it.progress.has_run_often(),
             Phase::Running(_) => true,
-            Phase::Voting(..) | Phase::Ended => false,
+            Phase::Joining(_) | Phase::Voting(..) | Phase::Ended => false,
         });
-        running.map(|it| {
+        running.filter_map(|it| {
             it.progress.failure = Some(Some(KILLED.into()));
             it.client
         })
@@ -176,7 +195,7 @@ impl Attempts {
 
     /// An answer counts as a sign of life when it arrives, however long it then waits for its turn.
     pub fn note_arrival(&mut self, message: &TradeMessage, now: Time) {
-        use TradeStep::{Busy, Lent, Waiting, Yes};
+        use TradeStep::{Busy, Lent, Waiting, Without, Yes};
         let attempt = self.held.get_mut(&message.trade);
         let Some(attempt) = attempt.filter(|it| it.progress.is_waiting()) else {
             return;
@@ -185,7 +204,7 @@ impl Attempts {
         if message.step == Waiting && attempt.progress.lenders.is_empty() {
             attempt.be_patient(now - attempt.began);
             attempt.deadline = now + attempt.terms.patience;
-        } else if matches!(message.step, Lent { .. } | Yes(_) | Busy) {
+        } else if matches!(message.step, Lent { .. } | Yes(_) | Without(_) | Busy) {
             attempt.note_alive(now);
             let lenders = &mut attempt.progress.lenders;
             // Its loan has the life of when it was asked for, which may have been short.
@@ -212,7 +231,15 @@ impl Attempts {
             .map(|it| it.1.progress.bytes);
         let is_crowded = own_bytes > BATCH_BYTES && older.sum::<usize>() > bytes_max;
         let attempt = self.held.get_mut(&message.trade)?;
-        if is_crowded {
+        if let TradeStep::Crowded(crowd) = message.step {
+            let progress = &mut attempt.progress;
+            let is_news = matches!(progress.phase, Phase::Borrowing)
+                && attempt.may_ride
+                && progress.crowd.is_none_or(|it| crowd.home < it.home);
+            return is_news
+                .then(|| progress.crowd = Some(crowd))
+                .and(attempt.client);
+        } else if is_crowded {
             let code = if own_bytes > bytes_max {
                 "ERR"
             } else {
@@ -225,7 +252,7 @@ impl Attempts {
         }
         attempt.note_alive(now);
         let progress = &attempt.progress;
-        (progress.failure.is_some() || !progress.is_waiting()).then_some(attempt.client)
+        (attempt.client).filter(|_| progress.failure.is_some() || !progress.is_waiting())
     }
 
     /// Wakes those that have waited too long, prolongs the loans of the others, and ends those whose requests have
@@ -254,7 +281,7 @@ impl Attempts {
                     && written.has_forgotten(it.stamp.since);
                 if is_late && ahead < AWAITED_MAX {
                     it.progress.failure = Some(Some(LATE.into()));
-                    woken.push(it.client);
+                    woken.extend(it.client);
                 }
             }
             it.follow_job();
@@ -274,7 +301,7 @@ impl Attempts {
                 it.abort(out, &mut self.spent_copies);
                 return false;
             }
-            woken.extend((it.deadline <= now).then_some(it.client));
+            woken.extend(it.client.filter(|_| it.deadline <= now));
             if it.next_hold <= now && (now < it.deadline || !it.gives_way) {
                 it.next_hold = now + it.terms.patience / 2;
                 out.extend(it.progress.lenders.values().map(|&slot| TradeMessage {
@@ -294,6 +321,20 @@ impl SpentCopies {
         while let Some(copies) = self.0.last_mut().filter(|_| left > 0) {
             left -= copies.take(left).count();
             self.0.pop_if(|_| left > 0);
+        }
+    }
+}
+
+impl Default for Terms {
+    fn default() -> Terms {
+        Terms {
+            needs: Needs::default(),
+            new_ids: NEW_IDS,
+            naming: 0,
+            failing_since: None,
+            patience: PATIENCE,
+            has_met_crowd: false,
+            goes_alone: false,
         }
     }
 }
@@ -396,7 +437,12 @@ impl Progress {
                 }
             }
             TradeStep::Yes(round) if round == party.round => {}
+            TradeStep::Without(ref riders) => {
+                self.left_out.extend(riders.iter().cloned());
+                (party.keys, party.unsent) = Default::default();
+            }
             TradeStep::No(ref refusal) => {
+                self.refusers.extend(refusal.as_ref().map(|_| slot));
                 self.failure = Some(self.failure.take().flatten().or(refusal.clone()))
             }
             _ => return None,
@@ -456,7 +502,7 @@ impl Attempt {
         party.round += 1;
         let mut count = 0;
         let step = match phase {
-            Phase::Queued | Phase::Ended => unreachable!("it asks nobody"),
+            Phase::Queued | Phase::Joining(_) | Phase::Ended => unreachable!("it asks nobody"),
             Phase::Borrowing | Phase::Running(_) => {
                 let mut keys = WriteList::default();
                 for key in party.wanted.iter().take(KEYS_AT_ONCE) {
@@ -474,6 +520,7 @@ impl Attempt {
                     looks_back_ns: (self.progress.time_kept_since)
                         .map(|it| (now - it + PATIENCE_MAX).as_nanos() as u64),
                     claim,
+                    is_crowd: self.riders >= CROWD_MIN,
                 })
             }
             Phase::Voting(ran, own_writes) => {
@@ -496,6 +543,7 @@ impl Attempt {
                 let is_last = is_at_end && party.keys.bytes() == 0;
                 let writes = party.unsent.pop_front_if(|_| is_last || !is_at_end);
                 let writes = writes.unwrap_or_default();
+                let riders = (self.riders > 0).then(|| std::mem::take(&mut party.riders));
                 let may_have_expiries = writes.bytes() > 0 || own_writes.bytes() == 0;
                 TradeStep::Prepare(Prepare {
                     round: party.round,
@@ -515,6 +563,7 @@ impl Attempt {
                         .only_expiries
                         .filter(|_| is_last && may_have_expiries),
                     claim,
+                    riders,
                 })
             }
         };
@@ -538,7 +587,8 @@ impl Attempt {
 
     /// The request's stamp, in a form that needs no other node's clock.
     pub fn claim(&self, slot: Slot, now: Time) -> Claim {
-        let (timed, heard_at) = (&self.stamp, self.progress.parties[&slot].heard_at);
+        let (timed, party) = (&self.stamp, self.progress.parties.get(&slot));
+        let heard_at = party.map_or(now, |it| it.heard_at);
         let stamp = &timed.stamp;
         let dated = timed.to_steady.filter(|_| stamp.undated.is_none());
         Claim {

@@ -2,6 +2,7 @@
 //! run it takes the next step.
 
 use super::attempt::{Attempt, Phase, Progress, Terms};
+use super::convoy::{self, Convoys, Seat, Ticket};
 use super::order::{Needs, home_of};
 use super::run::{Finding, Ran, Run};
 use super::settling::{tell_verdict, verdict_key};
@@ -10,7 +11,7 @@ use crate::arguments::{Args, Keyword};
 use crate::commit::awaits_disk_room;
 use crate::families::transactions;
 use crate::gate;
-use crate::host::Writes;
+use crate::host::{Host, Writes};
 use crate::jobs::{self, Task};
 use crate::outcome::{Cause, Outcome, Stop, refused};
 use crate::receipts::{self, RequestId};
@@ -32,8 +33,6 @@ use std::time::Duration;
 const LONG: Duration = Duration::from_secs(1);
 /// An attempt asks so many without waiting for others, and first so many of those that the last one waited for in vain.
 const FEW_SLOTS: usize = 16;
-/// A first attempt may make so many collections in each slot.
-const NEW_IDS: u32 = 64;
 /// What each further run counts for against the limit on time, besides its work.
 const ROUND_TRIP: Duration = Duration::from_micros(250);
 
@@ -58,13 +57,23 @@ pub fn across(request: &mut Request) -> Outcome {
 
 /// `ACROSS` with these arguments, and with an id if it came in `ONCE`.
 pub fn run<'a>(request: &mut Request<'a>, args: Args<'a>, id: Option<RequestId>) -> Outcome {
+    if let Some(ticket) = &request.session.front.trade {
+        if let Some(cause) = ticket.hold() {
+            return Err(Stop::Held(ticket.id.home, cause));
+        } else if let Seat::Arrived(reply, shown) = &mut *ticket.seat() {
+            request.reply.adopt(std::mem::take(reply));
+            request.tally.shown = *shown;
+            request.host.count_request(ticket.id.home);
+            return Ok(());
+        }
+    }
     request.host.map().ok_or(crate::outcome::NO_MAP)?;
     let (session, trades) = (&*request.session, &mut request.shared.trades);
     let mut attempt = match session
         .front
         .trade
         .as_ref()
-        .and_then(|it| trades.attempts.held.remove(it))
+        .and_then(|it| trades.attempts.held.remove(&it.id))
     {
         Some(attempt) if attempt.request == session.requests => attempt,
         _ if session.is_shared && id.is_none_or(|it| !it.is_settling) => {
@@ -83,6 +92,12 @@ pub fn run<'a>(request: &mut Request<'a>, args: Args<'a>, id: Option<RequestId>)
         Err(Stop::Held(_, Cause::Owed)) => Err(refused(OWED)),
         outcome => outcome,
     };
+    if let Phase::Joining(wanted) = &mut attempt.progress.phase {
+        let wanted = std::mem::take(wanted);
+        attempt.progress.phase = Phase::Borrowing;
+        Convoys::join(request, (args, id), attempt, wanted);
+        return outcome;
+    }
     let (trades, now) = (&mut request.shared.trades, request.clock.now);
     attempt.gives_way = match outcome {
         Err(Stop::Held(_, Cause::Trading | Cause::OwnJob) | Stop::Unfinished) => false,
@@ -127,19 +142,12 @@ fn stamp_of(request: &mut Request) -> Timed {
 
 impl Attempt {
     fn first(request: &mut Request, home: Slot) -> Box<Attempt> {
-        let terms = Terms {
-            needs: Needs::default(),
-            new_ids: NEW_IDS,
-            naming: 0,
-            failing_since: None,
-            patience: PATIENCE,
-        };
         let age_ms = (request.clock.now - sent_by(request)).as_millis() as u64;
         let began_ms = request.clock.wall_ms.saturating_sub(age_ms);
-        Box::new(Attempt::begin(request, home, began_ms, terms))
+        Box::new(Attempt::begin(request, home, began_ms, Terms::default()))
     }
 
-    fn begin(request: &mut Request, home: Slot, began_ms: u64, terms: Terms) -> Attempt {
+    pub(super) fn begin(request: &mut Request, home: Slot, began_ms: u64, terms: Terms) -> Attempt {
         let id = TradeId {
             began_ms,
             log: own_log(request.host),
@@ -156,9 +164,11 @@ impl Attempt {
         let (stamp, sent_by) = (stamp_of(request), sent_by(request));
         Attempt {
             id,
-            client: request.session.origin.client,
+            client: Some(request.session.origin.client),
+            riders: 0,
+            may_ride: true,
             request: request.session.requests,
-            ticket: Arc::downgrade(request.session.front.trade.insert(id.into())),
+            ticket: Arc::downgrade(request.session.front.trade.insert(Ticket::new(id).into())),
             number: request.standing.number,
             stamp,
             sent_by,
@@ -180,6 +190,17 @@ impl Attempt {
         id: Option<RequestId>,
     ) -> Outcome {
         (self.stamp, self.number) = (stamp_of(request), request.standing.number);
+        if let Some(crowd) = self.progress.crowd.take()
+            && convoy::may_ride(request, args, id, self)
+        {
+            let needs = self.terms.needs;
+            // Even if its home stays, its door learns where to send the next.
+            if needs.is_roaming && (crowd.home != self.id.home || !needs.is_joining) {
+                return Err(Stop::Refused(crowd.refusal().into()));
+            }
+            self.terms.has_met_crowd = true;
+            self.progress.failure.get_or_insert(None);
+        }
         loop {
             let progress = &mut self.progress;
             let is_waiting = progress.is_waiting();
@@ -225,6 +246,12 @@ impl Attempt {
                         // Its repeats keep their age, so their locks would starve the reads of its keys.
                         if id.is_some() && self.progress.parties.is_empty() {
                             gate::enter(true, request.host)?;
+                        }
+                        self.may_ride = convoy::may_ride(request, args, id, self);
+                        let is_joining = self.terms.has_met_crowd || self.terms.needs.is_joining;
+                        if is_joining && self.may_ride && self.progress.parties.is_empty() {
+                            self.progress.phase = Phase::Joining(wanted);
+                            return Err(Stop::Held(self.id.home, Cause::Trading));
                         }
                         // A unit of work takes about a nanosecond.
                         self.progress.spent += ROUND_TRIP + Duration::from_nanos(work as u64);
@@ -294,9 +321,11 @@ impl Attempt {
                 guesses: guesses && progress.bytes < limits.bytes / 2,
                 borrowed: progress.borrowed.clone().expect("it has begun"),
                 marks: progress.marks.clone(),
-                new_ids: loans
-                    .map(|(slot, first)| (slot, first..first + count))
-                    .collect(),
+                new_ids: Arc::new(
+                    loans
+                        .map(|(slot, first)| (slot, first..first + count))
+                        .collect(),
+                ),
                 receipt: id.map(|it| (it.client.into(), it.seq)),
                 has_script: self.terms.needs.has_script,
                 supply: (self.terms.needs.has_script && progress.keeps_lacking_keys())
@@ -335,7 +364,7 @@ impl Attempt {
         if wanted.keys().any(|it| slow.contains(it)) {
             wanted.retain(|it, _| slow.contains(it));
         }
-        if self.progress.parties.is_empty() && wanted.len() > FEW_SLOTS {
+        if self.progress.parties.is_empty() && wanted.len() > FEW_SLOTS && self.riders == 0 {
             self.progress.phase = Phase::Queued;
         }
         for (slot, keys) in wanted {
@@ -344,7 +373,7 @@ impl Attempt {
         }
     }
 
-    fn prepare(
+    pub(super) fn prepare(
         &mut self,
         trades: &mut Trades,
         mut ran: Box<Ran>,
@@ -354,8 +383,9 @@ impl Attempt {
         // A participant may leave out all of its writes, but never some.
         let are_whole = shares.values().all(|it| it.len() == 1);
         self.progress.only_expiries = ran.summary.only_expiries.filter(|_| are_whole);
-        // If the home's writes are too many for one record, it promises them like any participant.
-        let few = shares.extract_if(home..=home, |_, it| it.len() == 1).next();
+        // If the home's writes are too many for one record, it promises them like any participant. So does a convoy's.
+        let is_convoy = self.riders > 0;
+        let few = (shares.extract_if(home..=home, |_, it| it.len() == 1 && !is_convoy)).next();
         let mut writes = few.and_then(|mut it| it.1.pop_front()).unwrap_or_default();
         if !shares.is_empty() {
             writes.push(Write {
@@ -366,8 +396,9 @@ impl Attempt {
             ran.summary.only_expiries = None;
         }
         // The home's own record shows that its locks have held. Without one, it votes like the others.
-        let must_vote =
-            |slot: &Slot| *slot != home || writes.bytes() == 0 || shares.contains_key(slot);
+        let must_vote = |slot: &Slot| {
+            *slot != home || is_convoy || writes.bytes() == 0 || shares.contains_key(slot)
+        };
         let progress = &mut self.progress;
         progress.unasked = progress.parties.keys().copied().filter(must_vote).collect();
         progress.end_borrowing(
@@ -436,20 +467,39 @@ impl Attempt {
         if is_adopted && outcome.is_ok() {
             request.reply.rewind(0);
             request.reply.adopt(std::mem::take(&mut ran.reply));
-            // Other slots have gone on from the instant of its run, so no read may come before it any more.
-            (writes.bytes() > 0).then(|| log.note_expiry_seen(0));
-            trades.loans.end(trade, home);
-            trades.note_freed(home);
             trades.counts.finished += 1;
-            let written = std::mem::take(&mut progress.written);
-            tell_verdict(trade, written, now, request.host, trades);
-            // The verdict now speaks for it.
-            progress.parties.clear();
+            self.note_decided(writes.bytes() > 0, now, request.host, trades);
         }
         Some(outcome)
     }
 
-    fn end(&mut self, trades: &mut Trades) {
+    /// It has taken effect, with a record if it has any writes.
+    pub(super) fn note_decided(
+        &mut self,
+        has_writes: bool,
+        now: Time,
+        host: &mut dyn Host,
+        trades: &mut Trades,
+    ) {
+        // Other slots have gone on from the instant of its run, so no read may come before it any more.
+        has_writes.then(|| host.log().note_expiry_seen(0));
+        trades.loans.end(self.id, self.id.home);
+        trades.note_freed(self.id.home);
+        let written = std::mem::take(&mut self.progress.written);
+        tell_verdict(self.id, written, now, host, trades);
+        // The verdict now speaks for it.
+        self.progress.parties.clear();
+    }
+
+    /// Some of the slots that it waits for. Trades for the same keys then queue at the same first ones. The others are
+    /// to find each silent master.
+    pub(super) fn slowest(&self) -> BTreeSet<Slot> {
+        let awaited = self.progress.awaited.iter().copied();
+        let spread = awaited.clone().step_by(2 * awaited.len() / FEW_SLOTS + 1);
+        awaited.take(FEW_SLOTS / 2).chain(spread).collect()
+    }
+
+    pub(super) fn end(&mut self, trades: &mut Trades) {
         self.abort(&mut trades.outbox, &mut trades.attempts.spent_copies);
     }
 
@@ -462,11 +512,8 @@ impl Attempt {
         self.end(&mut request.shared.trades);
         request.shared.trades.counts.repeated += 1;
         self.be_patient(2 * self.terms.patience);
-        let awaited = self.progress.awaited.iter().copied();
-        // Trades for the same keys then queue at the same first slots. The others are to find each silent master.
-        let spread = awaited.clone().step_by(2 * awaited.len() / FEW_SLOTS + 1);
         *self = Attempt {
-            slow: awaited.take(FEW_SLOTS / 2).chain(spread).collect(),
+            slow: self.slowest(),
             ..Attempt::begin(request, self.id.home, self.id.began_ms, self.terms)
         };
         Ok(())

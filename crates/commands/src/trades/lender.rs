@@ -14,12 +14,13 @@ use scatterback_keyspace::borrowed::tie_share;
 use scatterback_keyspace::survey;
 use scatterback_log::{Gap, Grip, Kind, Log, RunningCommit, Write, WriteList, decision_key};
 use scatterback_probes::Mutant;
+use scatterback_protocol::checksum::checksum;
 use scatterback_protocol::message::encode;
 use scatterback_protocol::stamp::{self, LATE, Stamp, Undated};
 use scatterback_protocol::trade::{
-    Borrow, Claim, LoanId, Prepare, TradeId, TradeMessage, TradeStep,
+    Borrow, Claim, Crowd, LoanId, Prepare, Removal, Rider, TradeId, TradeMessage, TradeStep,
 };
-use scatterback_protocol::{AssignmentId, Seq, Slot, SlotRange, Time};
+use scatterback_protocol::{AssignmentId, FeatureLevel, Seq, Slot, SlotRange, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
 use std::time::Duration;
@@ -55,6 +56,9 @@ struct Loan {
     commit: Option<RunningCommit>,
     /// What is left of the writes of the message that it is at.
     unstaged: Option<WriteList>,
+    /// How many riders of a convoy it has judged, and those of them that it refuses.
+    judged: usize,
+    left_out: Vec<(u32, String)>,
 }
 
 impl Loans {
@@ -74,6 +78,12 @@ impl Loans {
     pub fn has_held(&self, trade: TradeId, slot: Slot, id: LoanId, log: &Log) -> bool {
         let loan = self.open.get(&trade).and_then(|it| it.1.get(&slot));
         loan.is_some_and(|it| it.id == id && it.assignment == log.assignment(slot))
+    }
+
+    /// Their writes then count against others until they are retracted.
+    pub fn has_judged_riders(&self, trade: TradeId, slot: Slot) -> bool {
+        let loan = self.open.get(&trade).and_then(|it| it.1.get(&slot));
+        loan.is_some_and(|it| it.judged > 0)
     }
 
     /// Whether another request has met one of the trade's locks.
@@ -287,20 +297,23 @@ pub fn lend(
         return Ok(Handled::Done);
     };
     let (trades, log) = (&mut shared.trades, &*host.log());
+    for key in keys.iter().take_while(|_| borrow.is_crowd) {
+        (trades.inbox.queues).note_crowd(hash(key.key), trade.home, now);
+    }
     let is_taken = |key: &&[u8]| {
         let mut holders = log.locks.in_the_way(key, may_write);
         holders.any(|it| it < trade || trades.attempts.is_voting(it))
             || (trades.inbox.queues).has_ahead(trade, may_write, (slot, hash(key)))
     };
-    let taken = Vec::from_iter(keys.iter().map(|it| it.key).filter(is_taken).map(hash));
+    let taken = Vec::from_iter(keys.iter().map(|it| it.key).filter(is_taken));
     if !taken.is_empty() {
-        return Ok(Handled::Behind(taken));
+        return Ok(queue_for(&taken, heard, now, shared));
     }
     let work = &mut trades.work;
     let entries = match read(&keys, borrow.needs_strings, slot, final_above, host, work)? {
         Ok(entries) => entries,
         Err(undecided) if undecided.is_empty() => return Ok(Handled::Later),
-        Err(undecided) => return Ok(Handled::Behind(undecided)),
+        Err(undecided) => return Ok(queue_for(&undecided, heard, now, shared)),
     };
     // A page is reached only through its collection's key.
     let visible = || entries.iter().filter(|it| Slot::of(it.key) == slot);
@@ -378,6 +391,26 @@ pub fn lend(
     Ok(Handled::Done)
 }
 
+/// The trade has to wait for these keys, and its home is told if many do.
+fn queue_for(keys: &[&[u8]], heard: &Heard, now: Time, shared: &mut Shared) -> Handled {
+    let (TradeMessage { trade, slot, .. }, trades) = (&heard.message, &mut shared.trades);
+    let crowds = keys.iter().filter_map(|key| {
+        let home = (trades.inbox.queues).meeting_place(*trade, (*slot, hash(key)), now)?;
+        let key = checksum(key);
+        Some(Crowd { home, key })
+    });
+    if let Some(crowd) = crowds.min_by_key(|it| it.home)
+        && shared.feature_level >= Some(FeatureLevel::HEAVY_LOADS)
+    {
+        let step = TradeStep::Crowded(crowd);
+        trades.outbox.push(TradeMessage {
+            step,
+            ..heard.message
+        });
+    }
+    Handled::Behind(keys.iter().map(hash).collect())
+}
+
 /// The trade's client had sent it by then.
 fn sent_by(heard: &Heard, claim: Claim) -> Time {
     heard.at.back_by(Duration::from_nanos(claim.age_ns))
@@ -438,27 +471,31 @@ pub fn prepare(
     let Some(named) = WriteList::checked(&part.named).filter(|_| !is_repeated) else {
         return Ok(true);
     };
-    let marks = part
-        .marks
-        .iter()
-        .flatten()
-        .copied()
-        .chain(std::iter::repeat(0));
-    let marked = named.iter().map(|it| it.key).zip(marks);
-    shared.written.begin_request();
-    shared.written.named = Named::of_marks(marked, part.fields.as_deref());
-    match judge((trade, slot), part.claim, now, host, shared) {
-        Verdict::InTime => {}
-        Verdict::Late => return Err(refused(LATE)),
-        Verdict::Unsettled(_) => return Ok(false),
-    }
-    let timed = timed(trade, part.claim, (now, now), host, shared);
-    // It cannot wait here, since the pop needs its locks (rule: waiters-come-before-removals).
-    if let Some(removal) = part.removal.filter(|_| !timed.stamp.may_have_left())
-        && (named.iter())
-            .any(|it| (shared.waiters.claims).bar(hash(it.key), removal, host.log(), now))
-    {
-        return Err(refused(OWED));
+    if let Some(riders) = &part.riders {
+        if !judge_riders(heard, riders, final_above, now, host, shared) {
+            return Ok(false);
+        }
+        let loan = shared
+            .trades
+            .loans
+            .get(trade, slot)
+            .expect("it was just found");
+        if !loan.left_out.is_empty() {
+            let step = TradeStep::Without(std::mem::take(&mut loan.left_out));
+            shared.trades.outbox.push(answer(step));
+            shared.trades.loans.end(trade, slot);
+            shared.written.retract(trade);
+            return Ok(true);
+        }
+    } else {
+        let names = (
+            &named,
+            part.marks.as_deref().unwrap_or_default(),
+            part.fields.as_deref(),
+        );
+        if !admit(heard, names, (part.claim, part.removal), now, host, shared)? {
+            return Ok(false);
+        }
     }
     let (trades, mut has_writes) = (&mut shared.trades, !part.writes.is_empty());
     let ends_at = trades.loans.open[&trade].0;
@@ -478,20 +515,11 @@ pub fn prepare(
         return Ok(false);
     }
     loan.round = part.round;
-    let written = &mut shared.written;
-    written.note_vote(trade, &timed, sent_by(heard, part.claim), now);
-    if let Some(date) = timed.steady_date(now) {
-        let inherited_until = host.inherited_until();
-        let place = Place {
-            slot,
-            final_above,
-            inherited_until,
-        };
-        let traces = dating::traces(&written.named, date, &timed, place, host.log());
-        loan.shown = loan
-            .shown
-            .max(dating::append_traces(&traces, slot, host).unwrap_or_default());
+    if part.riders.is_none() {
+        note_writes(heard, part.claim, final_above, now, host, shared);
     }
+    let trades = &mut shared.trades;
+    let loan = trades.loans.get(trade, slot).expect("it was just found");
     let vote = answer(TradeStep::Yes(part.round));
     if !part.is_last {
         trades.outbox.push(vote);
@@ -505,7 +533,7 @@ pub fn prepare(
     // Other writes may never be saved, if they are refused by now.
     let is_saved = !has_writes && host.log().is_saved(loan.shown);
     // The home's loan is what lets the trade be decided.
-    match slot == trade.home && has_writes {
+    match slot == trade.home && (has_writes || part.riders.is_some()) {
         true => trades.loans.unlock(trade, slot),
         false => trades.loans.end(trade, slot),
     }
@@ -515,6 +543,111 @@ pub fn prepare(
         false => trades.send_when_safe(vote, has_writes, host),
     }
     Ok(true)
+}
+
+/// Makes these names those of the running request, and fails if its writes must not be made. Returns false if that is
+/// not known yet.
+fn admit(
+    heard: &Heard,
+    (named, marks, fields): (&WriteList, &[u8], Option<&[(u64, u64)]>),
+    (claim, removal): (Claim, Option<Removal>),
+    now: Time,
+    host: &mut dyn Host,
+    shared: &mut Shared,
+) -> Outcome<bool> {
+    let TradeMessage { trade, slot, .. } = heard.message;
+    let marks = marks.iter().copied().chain(std::iter::repeat(0));
+    shared.written.begin_request();
+    shared.written.named = Named::of_marks(named.iter().map(|it| it.key).zip(marks), fields);
+    match judge((trade, slot), claim, now, host, shared) {
+        Verdict::InTime => {}
+        Verdict::Late => return Err(refused(LATE)),
+        Verdict::Unsettled(_) => return Ok(false),
+    }
+    // It cannot wait here, since the pop needs its locks (rule: waiters-come-before-removals).
+    if let Some(removal) = removal
+        && !timed(trade, claim, (now, now), host, shared)
+            .stamp
+            .may_have_left()
+        && (named.iter())
+            .any(|it| (shared.waiters.claims).bar(hash(it.key), removal, host.log(), now))
+    {
+        return Err(refused(OWED));
+    }
+    Ok(true)
+}
+
+/// From now on, what the running request has named makes older writes late.
+fn note_writes(
+    heard: &Heard,
+    claim: Claim,
+    final_above: Option<Seq>,
+    now: Time,
+    host: &mut dyn Host,
+    shared: &mut Shared,
+) {
+    let TradeMessage { trade, slot, .. } = heard.message;
+    let timed = timed(trade, claim, (now, now), host, shared);
+    let written = &mut shared.written;
+    written.note_vote(trade, &timed, sent_by(heard, claim), now);
+    if let Some((date, loan)) = timed
+        .steady_date(now)
+        .zip(shared.trades.loans.get(trade, slot))
+    {
+        let inherited_until = host.inherited_until();
+        let place = Place {
+            slot,
+            final_above,
+            inherited_until,
+        };
+        let traces = dating::traces(&written.named, date, &timed, place, host.log());
+        loan.shown =
+            (loan.shown).max(dating::append_traces(&traces, slot, host).unwrap_or_default());
+    }
+}
+
+/// Judges each of a convoy's riders as if the earlier ones had taken effect (rule: convoys-are-serial). Returns false if
+/// one has to wait.
+fn judge_riders(
+    heard: &Heard,
+    riders: &[Rider],
+    final_above: Option<Seq>,
+    now: Time,
+    host: &mut dyn Host,
+    shared: &mut Shared,
+) -> bool {
+    let TradeMessage { trade, slot, .. } = heard.message;
+    while let Some(rider) =
+        (shared.trades.loans.get(trade, slot)).and_then(|it| riders.get(it.judged))
+    {
+        let named = WriteList::checked(&rider.named).unwrap_or_default();
+        let names = (&named, &rider.marks[..], Some(&rider.fields[..]));
+        let refusal = match admit(
+            heard,
+            names,
+            (rider.claim, rider.removal),
+            now,
+            host,
+            shared,
+        ) {
+            Ok(false) => return false,
+            Err(Stop::Refused(why)) if !Mutant::RidersAreNeverLate.is_on() => {
+                Some((rider.number, why.into()))
+            }
+            _ => None,
+        };
+        if refusal.is_none() {
+            note_writes(heard, rider.claim, final_above, now, host, shared);
+        }
+        let loan = shared
+            .trades
+            .loans
+            .get(trade, slot)
+            .expect("it was just found");
+        loan.left_out.extend(refusal);
+        loan.judged += 1;
+    }
+    true
 }
 
 /// Returns false if some of the writes have to wait.
@@ -592,16 +725,16 @@ fn append(
     Ok(true)
 }
 
-/// What the first of these keys have now, with tombstones for nothing. If that is not known yet, the hashes of those
-/// that are promised.
-fn read(
-    keys: &WriteList,
+/// What the first of these keys have now, with tombstones for nothing. If that is not known yet, those that are
+/// promised.
+fn read<'k>(
+    keys: &'k WriteList,
     needs_strings: bool,
     slot: Slot,
     final_above: Option<Seq>,
     host: &mut dyn Host,
     work: &mut usize,
-) -> Outcome<Result<WriteList, Vec<u64>>> {
+) -> Outcome<Result<WriteList, Vec<&'k [u8]>>> {
     let log = &*host.log();
     let (mut entries, mut bytes) = (WriteList::default(), 0);
     let (mut unsettled, mut undecided) = (Vec::new(), Vec::new());
@@ -617,7 +750,7 @@ fn read(
                 entries.push(entry);
             }
             Err(Obstacle::Unsettled(key)) => unsettled.push(key),
-            Err(Obstacle::Undecided) => undecided.push(hash(key)),
+            Err(Obstacle::Undecided) => undecided.push(key),
         }
         if bytes >= BATCH_BYTES {
             break;

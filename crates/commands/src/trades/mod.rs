@@ -20,6 +20,8 @@
 //! | `home` | steps 1, 2 and 4, which are the request's: start here |
 //! | `attempt` | the home's messages to the participants |
 //! | `run` | step 2, which is a job if it takes long |
+//! | `convoy` | short trades that want the same keys, and go as one |
+//! | `cargo` | steps 2 and 4 for those |
 //! | `inbox` | the order in which messages are dealt with |
 //! | `queues` | the lines of those that wait for a key |
 //! | `lender` | the participant's side of steps 1 and 3 |
@@ -27,6 +29,8 @@
 //! | `glance` | reads across slots that need no trade |
 
 mod attempt;
+mod cargo;
+mod convoy;
 mod glance;
 mod home;
 mod inbox;
@@ -36,6 +40,7 @@ mod queues;
 mod run;
 mod settling;
 
+pub use convoy::{Ticket, drive};
 pub use home::{across, run};
 pub use run::Run;
 pub(crate) use settling::trade_of_verdict;
@@ -81,6 +86,7 @@ const FREED_A_TURN: usize = 4 * TURN_WORK / KEY_WORK;
 #[derive(Default)]
 pub struct Trades {
     attempts: attempt::Attempts,
+    convoys: convoy::Convoys,
     loans: lender::Loans,
     doubts: settling::Doubts,
     inbox: Inbox,
@@ -114,6 +120,8 @@ pub struct Counts {
     pub finished: u64,
     /// How often one has had to begin again.
     pub repeated: u64,
+    /// In so many convoys, some of those have gone together.
+    pub convoys: u64,
     /// How many of its promises wait for an outcome.
     pub promises: usize,
 }
@@ -189,8 +197,8 @@ impl Trades {
     }
 
     /// Whether another request may be waiting for this trade, at any master.
-    pub fn is_awaited(&self, trade: &TradeId) -> bool {
-        (self.attempts.held.get(trade)).is_some_and(|it| it.progress.is_wanted)
+    pub fn is_awaited(&self, ticket: &Ticket) -> bool {
+        (self.attempts.held.get(&ticket.id)).is_some_and(|it| it.progress.is_wanted)
     }
 
     /// Ends the long scripts that are yet to find all their keys, and returns whether there were any.
@@ -202,7 +210,10 @@ impl Trades {
 
     /// Whether some work waits only for the next turn.
     fn has_more(&self) -> bool {
-        self.inbox.has_untried() || self.attempts.has_more() || self.loans.has_ended()
+        self.inbox.has_untried()
+            || self.attempts.has_more()
+            || self.convoys.has_news
+            || self.loans.has_ended()
     }
 
     /// Tells the homes of the trades that wait only for this node's turns or its backups. One that is parked is
@@ -284,6 +295,7 @@ pub fn poll(now: Time, host: &mut dyn Host, shared: &mut Shared) -> Time {
         && trades.gated.is_empty()
         && trades.unconfirmed.is_empty()
         && trades.attempts.held.is_empty()
+        && trades.convoys.is_empty()
         && trades.loans.is_empty()
         && trades.doubts.is_empty();
     if is_idle && !host.log().has_trades() {
@@ -352,6 +364,7 @@ pub fn poll(now: Time, host: &mut dyn Host, shared: &mut Shared) -> Time {
     let safe = trades.unconfirmed.extract_if(.., is_safe);
     trades.outbox.extend(safe.map(|it| it.message));
     let has_more = !std::mem::take(&mut trades.yielded).is_empty() || has_more_parked;
+    trades.convoys.has_news = false;
     if has_more || trades.has_more() {
         now
     } else {
@@ -473,7 +486,14 @@ fn handle(
     let (trades, slot) = (&mut shared.trades, message.destination());
     let answer = |step| TradeMessage { step, ..*message };
     let final_above = match (&message.step, host.access(slot)) {
-        (TradeStep::Lent { .. } | TradeStep::Yes(_) | TradeStep::No(_), _) => {
+        (
+            TradeStep::Lent { .. }
+            | TradeStep::Yes(_)
+            | TradeStep::No(_)
+            | TradeStep::Without(_)
+            | TradeStep::Crowded(_),
+            _,
+        ) => {
             let limits = (now, shared.config.jobs.limits.bytes);
             (trades.woken).extend(trades.attempts.hear(message, limits, &mut trades.outbox));
             return Handled::Done;

@@ -1,5 +1,6 @@
-//! `ACROSS home-slot [WATCHED key token ...] [RESUMED] CALL command ... | EXEC [count command ...] ...`
+//! `ACROSS home-slot [ROAMING] [JOINING] [WATCHED key token ...] [RESUMED] CALL command ... | EXEC [count command ...] ...`
 //!
+//! After `ROAMING`, its sender may be told to use another home. After `JOINING`, it waits for a [convoy](super::convoy).
 //! `RESUMED` is for a blocking command that has found nothing before, and so passes over keys of other types.
 //! All that follows the slot may also come as `PACKED strings`, one argument in which each word is encoded.
 
@@ -22,6 +23,8 @@ pub struct Order<'a> {
     commands: Vec<(&'static Command, Args<'a>)>,
     is_transaction: bool,
     is_resumed: bool,
+    is_roaming: bool,
+    is_joining: bool,
 }
 
 /// What its home needs to know of an order, which it would take too long to parse there.
@@ -32,6 +35,20 @@ pub struct Needs {
     pub strings: bool,
     pub has_script: bool,
     pub keys: usize,
+    pub is_roaming: bool,
+    pub is_joining: bool,
+}
+
+impl Needs {
+    /// Those of a convoy that has both.
+    pub fn and(self, other: Needs) -> Needs {
+        Needs {
+            may_write: self.may_write || other.may_write,
+            strings: self.strings || other.strings,
+            keys: self.keys + other.keys,
+            ..Needs::default()
+        }
+    }
 }
 
 pub fn home_of(args: Args) -> Outcome<Slot> {
@@ -63,7 +80,7 @@ impl<'a> Order<'a> {
             (bytes == packed.len()).then_some(()).ok_or(SYNTAX)?;
             rest = arena.alloc_slice_copy(&words);
         }
-        let mut is_resumed = false;
+        let [mut is_resumed, mut is_roaming, mut is_joining] = [false; 3];
         let is_transaction = loop {
             match (
                 Keyword::new(rest.split_off_first().ok_or(SYNTAX)?).as_str(),
@@ -74,6 +91,8 @@ impl<'a> Order<'a> {
                     rest = more;
                 }
                 ("resumed", _) => is_resumed = true,
+                ("roaming", _) => is_roaming = true,
+                ("joining", _) => is_joining = true,
                 ("call", [_, ..]) => break false,
                 ("exec", _) => break true,
                 _ => return Err(SYNTAX),
@@ -100,6 +119,8 @@ impl<'a> Order<'a> {
             commands: all.into_iter().map(find).collect::<Outcome<_>>()?,
             is_transaction,
             is_resumed,
+            is_roaming,
+            is_joining,
         })
     }
 
@@ -116,6 +137,8 @@ impl<'a> Order<'a> {
             strings: !self.commands.iter().all(is_blind),
             has_script: self.commands.iter().any(|it| it.0.is_script()),
             keys: self.keys().count(),
+            is_roaming: self.is_roaming,
+            is_joining: self.is_joining,
         }
     }
 

@@ -9,12 +9,19 @@ use crate::waits::HOLD_MAX;
 use scatterback_protocol::trade::{TradeId, TradeMessage, TradeStep};
 use scatterback_protocol::{Slot, SlotRange, Time};
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 /// So many readers at the head of a line are woken together. Each that leaves wakes more.
 const READERS_AT_ONCE: usize = 16;
+/// A trade that finds so many in a line has met a crowd.
+const CROWDED_LINE: usize = 2;
+/// So has one that waits for a key which a large convoy has wanted this lately.
+const CROWD_LASTS: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub struct Queues {
+    /// For such keys: the lowest home of those convoys, and until when it counts.
+    crowds: foldhash::HashMap<u64, (Slot, Time)>,
     /// By the hashes of their keys.
     lines: BTreeMap<(Slot, u64), Line>,
     waiters: BTreeMap<TradeId, Waiter>,
@@ -56,6 +63,32 @@ impl Queues {
     pub fn has_ahead(&self, trade: TradeId, may_write: bool, key: (Slot, u64)) -> bool {
         (self.lines.get(&key))
             .is_some_and(|line| line.trades.range(..trade).any(|it| may_write || *it.1))
+    }
+
+    /// A large convoy with this home wants the key.
+    pub fn note_crowd(&mut self, key: u64, home: Slot, now: Time) {
+        if self.crowds.len() == self.crowds.capacity() {
+            self.crowds.retain(|_, it| now < it.1);
+        }
+        let known = self.crowds.entry(key).or_insert((home, now));
+        if home <= known.0 || known.1 <= now {
+            *known = (home, now + CROWD_LASTS);
+        }
+    }
+
+    /// Where those that wait for this key are to meet, if they are many (rule: convoys-are-serial).
+    pub fn meeting_place(&self, trade: TradeId, key: (Slot, u64), now: Time) -> Option<Slot> {
+        let others = self
+            .lines
+            .get(&key)
+            .into_iter()
+            .flat_map(|it| it.trades.keys());
+        let is_long = others
+            .filter(|&&it| it != trade)
+            .nth(CROWDED_LINE - 1)
+            .is_some();
+        let convoy = self.crowds.get(&key.1).filter(|it| now < it.1);
+        convoy.map(|it| it.0).or(is_long.then_some(key.0))
     }
 
     /// Puts a `Borrow` in the lines of the keys that are in its way. It also keeps its other places while its lines

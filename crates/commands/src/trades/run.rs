@@ -25,7 +25,7 @@ pub struct Run {
     pub(super) borrowed: Arc<Borrowed>,
     pub(super) marks: Arc<BTreeMap<Vec<u8>, u64>>,
     /// For each slot that has lent, the ids that its new collections may have.
-    pub(super) new_ids: BTreeMap<Slot, Range<u64>>,
+    pub(super) new_ids: Arc<BTreeMap<Slot, Range<u64>>>,
     /// The client and the number that `ONCE` has given.
     pub(super) receipt: Option<(Vec<u8>, u64)>,
     /// It has been run so often that it also asks for the neighbours of a page that it lacks.
@@ -51,6 +51,7 @@ pub enum Finding {
 }
 
 /// What counts once the trade does.
+#[derive(Default)]
 pub struct Ran {
     pub reply: Vec<u8>,
     /// What stands for that in its receipt, if it is too long.
@@ -202,7 +203,7 @@ impl Run {
     }
 }
 
-fn in_parts(writes: WriteList, part_bytes: usize) -> VecDeque<WriteList> {
+pub(super) fn in_parts(writes: WriteList, part_bytes: usize) -> VecDeque<WriteList> {
     if writes.bytes() <= part_bytes {
         return [writes].into();
     }

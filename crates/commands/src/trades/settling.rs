@@ -250,6 +250,9 @@ pub fn apply(
     shared: &mut Shared,
 ) -> Option<()> {
     let (is_commit, log) = (*step == TradeStep::Commit, host.log());
+    if !is_commit && shared.trades.loans.has_judged_riders(trade, slot) {
+        shared.written.retract(trade);
+    }
     shared.trades.loans.end(trade, slot);
     let is_its = |&(_, commit): &(Slot, u64)| promised_to(log, slot, commit) == Some(trade);
     let (found, mut has_written) = (

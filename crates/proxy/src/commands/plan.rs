@@ -13,6 +13,7 @@ use crate::pipeline::Pipeline;
 use crate::replies::{self, mistake, unexpected};
 use crate::request::{Attempts, Body, Kind, Origin, Request};
 use crate::{Proxy, any_node};
+use scatterback_client::routing::Route;
 use scatterback_client::{Command, Error};
 use scatterback_protocol::trade::{OTHER_SLOT, UNREPEATABLE, home_asked_for};
 use scatterback_resp::frames;
@@ -512,19 +513,33 @@ impl Plan {
             None => &[],
         };
         let turn = pipeline.host.trades.acquire().await;
-        let command = Command::across(slot, tokens, &self.commands, is_transaction);
-        let request = Request::new(slot, kind, &command);
-        let mut attempts = attempts_across(&request, cluster, origin);
-        (attempts.is_unlisted, attempts.retries.in_doubt) = (is_unlisted, in_doubt);
-        attempts.has_script = self.runs_script;
-        self.once.iter().for_each(|it| it.name(&mut attempts));
-        let reply = attempts.run(&request).await;
+        let mut route = match self.once {
+            Some(_) => Route::fixed(slot),
+            None => cluster.home.route(slot, &self.commands),
+        };
+        let reply = loop {
+            let command = Command::across_by(route, tokens, &self.commands, is_transaction);
+            let request = Request::new(route.home, kind, &command);
+            let mut attempts = attempts_across(&request, cluster, origin);
+            (attempts.is_unlisted, attempts.retries.in_doubt) = (is_unlisted, in_doubt);
+            attempts.has_script = self.runs_script;
+            self.once.iter().for_each(|it| it.name(&mut attempts));
+            let reply = attempts.run(&request).await;
+            let refusal = match &reply {
+                Ok(reply) => frames::error(reply).map(|it| Error::Server(it.into())),
+                Err(error) => Some(error.clone()),
+            };
+            match refusal.and_then(|it| cluster.home.crowds.reroute(route, &self.commands, &it)) {
+                Some(next) => pipeline.note_failure(std::mem::replace(&mut route, next).home),
+                None => break reply,
+            }
+        };
         watch.into_iter().for_each(|it| it.end(cluster));
         let reply = reply?;
         match frames::error(&reply).and_then(|it| home_asked_for(&it)) {
             Some(home) if self.home.is_none() => {
                 (self.home, self.is_trade) = (Some(home), true);
-                drop((turn, attempts));
+                drop(turn);
                 Box::pin(self.send(proxy, pipeline, home, origin)).await
             }
             _ => Ok(Some(reply)),

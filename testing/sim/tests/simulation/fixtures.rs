@@ -170,6 +170,7 @@ fn trade_messages() -> impl Iterator<Item = Message> {
             needs_strings: true,
             new_ids: 3,
             life_ms: 2,
+            is_crowd: true,
             claim,
         }),
         Lent {
@@ -181,6 +182,14 @@ fn trade_messages() -> impl Iterator<Item = Message> {
         },
         Prepare(trade::Prepare {
             fields: None,
+            riders: Some(vec![trade::Rider {
+                number: 1,
+                claim,
+                named: bytes(),
+                marks: vec![2],
+                fields: vec![(3, 4)],
+                removal: None,
+            }]),
             round: 2,
             loan,
             writes: bytes(),
@@ -203,6 +212,8 @@ fn trade_messages() -> impl Iterator<Item = Message> {
         Busy,
         Wanted,
         Waiting,
+        Crowded(trade::Crowd { home: slot, key: 9 }),
+        Without(vec![(1, "why".into())]),
     ];
     steps
         .into_iter()
