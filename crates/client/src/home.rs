@@ -25,8 +25,8 @@ pub struct Home {
     /// What its connections for reads share.
     pub witnesses: Arc<Witnesses>,
     /// Where its requests across slots meet others that want the same keys.
-    pub crowds: Crowds,
-    known: Mutex<Known>,
+    pub crowds: Arc<Crowds>,
+    known: Arc<Mutex<Known>>,
 }
 
 #[derive(Debug, Default)]
@@ -79,14 +79,25 @@ impl Home {
             seeds: seeds.to_vec(),
             network: Arc::new(Tcp),
             witnesses: Arc::default(),
-            crowds: Crowds::default(),
-            known: Mutex::default(),
+            crowds: Arc::default(),
+            known: Arc::default(),
         }
     }
 
     /// Its nodes are reached in this way.
     pub fn over(self, network: Arc<dyn Network>) -> Home {
         Home { network, ..self }
+    }
+
+    /// The same cluster, for connections on another runtime.
+    pub fn for_another_thread(&self) -> Home {
+        Home {
+            seeds: self.seeds.clone(),
+            network: self.network.clone(),
+            witnesses: Arc::default(),
+            crowds: self.crowds.clone(),
+            known: self.known.clone(),
+        }
     }
 
     /// The present addresses of the hosts that were given at the start. There may be none.
