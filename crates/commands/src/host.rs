@@ -1,6 +1,7 @@
 //! What the client port needs from the node around it.
 
 use crate::families::witnesses::Juror;
+use crate::outcome::Cause;
 use scatterback_log::Log;
 use scatterback_protocol::map::{ClusterMap, Member};
 use scatterback_protocol::steady::Calendar;
@@ -166,7 +167,8 @@ pub struct Conditions {
     access: Access<'static>,
     writes: Writes,
     has_lease: bool,
-    confirmed_at: Time,
+    /// None if that is nothing to it.
+    confirmed_at: Option<Time>,
     /// The look-up that the request waits for.
     fetch: Option<FetchId>,
 }
@@ -194,15 +196,19 @@ impl Conditions {
             access,
             writes: host.writes(),
             has_lease: host.map().is_some(),
-            confirmed_at: host.confirmed_at(),
+            confirmed_at: Some(host.confirmed_at()),
             fetch: None,
         }
     }
 
-    /// For a request that has lacked a key.
-    pub fn awaiting(self, fetch: Option<Fetch>) -> Conditions {
-        let fetch = fetch.and_then(Fetch::id);
-        Conditions { fetch, ..self }
+    /// For a request that is held for this, and may have lacked a key. Each save is a confirmation, so all the trades
+    /// in a line would otherwise run again whenever one of them gets on.
+    pub fn awaiting(self, cause: Cause, fetch: Option<Fetch>) -> Conditions {
+        Conditions {
+            fetch: fetch.and_then(Fetch::id),
+            confirmed_at: self.confirmed_at.filter(|_| cause != Cause::Trading),
+            ..self
+        }
     }
 
     /// Whether the request may fare differently now. Other keys' arrival is nothing to it.
@@ -211,7 +217,14 @@ impl Conditions {
             Some(id) => {
                 !host.is_fetching(id) || !matches!(host.access(slot), Access::Restoring { .. })
             }
-            None => self != Conditions::of(slot, host),
+            None => {
+                let now = Conditions::of(slot, host);
+                let confirmed_at = self.confirmed_at.and(now.confirmed_at);
+                self != Conditions {
+                    confirmed_at,
+                    ..now
+                }
+            }
         }
     }
 }

@@ -46,6 +46,8 @@ pub enum Cause {
     Locked,
     /// It is such a request, and waits for the other slots' owners.
     Trading,
+    /// It is such a request, and waits for a convoy.
+    Riding,
     /// The backups are behind.
     Backlog,
     /// The cleaner has yet to make room.

@@ -152,7 +152,7 @@ impl Clients {
         let on_due = |client| self.shared.waiters.offer_reserved(client);
         let mut wake = self.scheduler.retry_held(clock.now, host, on_due);
         wake = wake.min(self.unauthenticated_due);
-        self.shared.census.connections_held = self.scheduler.held().len();
+        self.shared.census.connections_held = self.scheduler.held_count();
         for client in self.map_waiters.take_due(clock.now, host) {
             self.schedule(client);
         }

@@ -307,7 +307,7 @@ impl Connection {
                     return Some(Step::Held(Hold {
                         slot,
                         cause,
-                        conditions: Conditions::of(slot, context.host).awaiting(tally.fetch),
+                        conditions: Conditions::of(slot, context.host).awaiting(cause, tally.fetch),
                         until,
                         work,
                     }));

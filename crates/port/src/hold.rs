@@ -55,6 +55,7 @@ impl Policy {
             Unconfirmed => (None, None, Slot, true, None),
             Locked => (short, None, Poll, false, Some(WAITED_IN_VAIN)),
             Trading => (short, None, Slot, false, Some(WAITED_IN_VAIN)),
+            Riding => (short, None, Nothing, false, Some(WAITED_IN_VAIN)),
             Backlog => (long, None, Slot, false, Some(BACKED_UP)),
             Cleaner => (long, None, Poll, false, Some(BACKED_UP)),
             Late => (long, None, Poll, true, Some(BACKED_UP)),

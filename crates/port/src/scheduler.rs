@@ -19,22 +19,32 @@ pub struct Scheduler {
     pub line: Line,
     /// A held request has had no effect so far.
     held: BTreeMap<ClientId, Hold>,
+    /// The same for those that no change of conditions concerns, and that no turn goes through before that time.
+    asleep: (BTreeMap<ClientId, Hold>, Time),
     /// Who had the last turn, and since when nobody else has had one.
     last_served: (ClientId, Time),
 }
 
 impl Scheduler {
-    pub fn held(&self) -> impl ExactSizeIterator<Item = ClientId> {
-        self.held.keys().copied()
+    pub fn held(&self) -> impl Iterator<Item = ClientId> {
+        self.held.keys().chain(self.asleep.0.keys()).copied()
+    }
+
+    pub fn held_count(&self) -> usize {
+        self.held.len() + self.asleep.0.len()
+    }
+
+    fn hold_of(&self, client: ClientId) -> Option<&Hold> {
+        (self.held.get(&client)).or_else(|| self.asleep.0.get(&client))
     }
 
     /// When the client's request is to be run again at the latest, if it is held.
     pub fn cause_of(&self, client: ClientId) -> Option<Cause> {
-        self.held.get(&client).map(|it| it.cause)
+        self.hold_of(client).map(|it| it.cause)
     }
 
     pub fn held_until(&self, client: ClientId) -> Option<Time> {
-        Some(self.held.get(&client)?.until)
+        Some(self.hold_of(client)?.until)
     }
 
     /// Whether only one connection has had turns lately.
@@ -50,12 +60,19 @@ impl Scheduler {
     }
 
     pub fn hold(&mut self, client: ClientId, hold: Hold) {
-        self.held.insert(client, hold);
+        self.end_hold(client);
+        if matches!(Policy::of(hold.cause).waker, Waker::Slot | Waker::Poll) {
+            self.held.insert(client, hold);
+        } else {
+            self.asleep.1 = self.asleep.1.min(hold.until);
+            self.asleep.0.insert(client, hold);
+        }
     }
 
     #[inline]
     pub fn end_hold(&mut self, client: ClientId) {
         self.held.remove(&client);
+        self.asleep.0.remove(&client);
     }
 
     /// The client's connection is closed.
@@ -83,24 +100,29 @@ impl Scheduler {
         host: &dyn Host,
         mut on_due: impl FnMut(ClientId),
     ) -> Time {
-        let mut wake = Time::NEVER;
-        if self.held.is_empty() {
-            return wake;
+        if self.held.is_empty() && self.asleep.0.is_empty() {
+            return Time::NEVER;
         }
-        self.held.retain(|&client, hold| {
-            let is_due = hold.until <= now
-                || matches!(Policy::of(hold.cause).waker, Waker::Slot | Waker::Poll)
-                    && hold.conditions.have_changed(hold.slot, host);
-            match is_due {
-                true => {
-                    self.line.push(client, Lane::Ordinary);
-                    on_due(client);
+        let mut retry = |all: &mut BTreeMap<ClientId, Hold>, go_by_conditions: bool| {
+            let mut wake = Time::NEVER;
+            all.retain(|&client, hold| {
+                let is_due = hold.until <= now
+                    || go_by_conditions && hold.conditions.have_changed(hold.slot, host);
+                match is_due {
+                    true => {
+                        self.line.push(client, Lane::Ordinary);
+                        on_due(client);
+                    }
+                    false => wake = wake.min(hold.until),
                 }
-                false => wake = wake.min(hold.until),
-            }
-            !is_due
-        });
-        wake
+                !is_due
+            });
+            wake
+        };
+        if self.asleep.1 <= now {
+            self.asleep.1 = retry(&mut self.asleep.0, false);
+        }
+        retry(&mut self.held, true).min(self.asleep.1)
     }
 }
 

@@ -32,7 +32,7 @@ pub fn keep_place(
     let is_stuck_elsewhere = match cause {
         // A proxy keeps its clients' order itself, so its long request holds only the keys that it uses.
         Some(Cause::OwnJob) => session.is_ordered,
-        Some(Cause::Trading | Cause::Late) => shared.departed.has_lapsed(client),
+        Some(Cause::Trading | Cause::Riding | Cause::Late) => shared.departed.has_lapsed(client),
         _ => false,
     };
     if session.quitting || is_stuck_elsewhere {

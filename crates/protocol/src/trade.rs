@@ -176,7 +176,7 @@ pub struct Borrow {
     #[n(6)]
     pub claim: Claim,
     /// It is a convoy of many, which others that meet it are to join.
-    #[cbor(n(7), default)]
+    #[cbor(n(21), default)]
     pub is_crowd: bool,
 }
 

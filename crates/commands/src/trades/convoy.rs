@@ -128,7 +128,7 @@ impl Ticket {
     /// What its request is to be held for, if it is a rider.
     pub(super) fn hold(&self) -> Option<Cause> {
         match *self.seat() {
-            Seat::Waiting => Some(Cause::Trading),
+            Seat::Waiting => Some(Cause::Riding),
             // If it ran out of time, the others would have to run again.
             Seat::Aboard => Some(Cause::OwnJob),
             Seat::None | Seat::Arrived(..) => None,
@@ -266,7 +266,10 @@ fn board(home: Slot, context: &mut Context) {
     let stops = &mut context.shared.trades.convoys.stops;
     let mut stop = stops.remove(&home).expect("it is listed");
     if stop.last_record.0 == own && !context.host.log().is_saved(stop.last_record.1) {
-        stop.waiting.retain(|_, it| !it.has_gone());
+        // The oldest are refused first.
+        while let Some(first) = stop.waiting.first_entry().filter(|it| it.get().has_gone()) {
+            first.remove();
+        }
         return drop(stops.insert(home, stop));
     }
     let (mut riders, mut keys) = (Vec::new(), 0);

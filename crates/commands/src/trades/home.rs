@@ -251,7 +251,7 @@ impl Attempt {
                         let is_joining = self.terms.has_met_crowd || self.terms.needs.is_joining;
                         if is_joining && self.may_ride && self.progress.parties.is_empty() {
                             self.progress.phase = Phase::Joining(wanted);
-                            return Err(Stop::Held(self.id.home, Cause::Trading));
+                            return Err(Stop::Held(self.id.home, Cause::Riding));
                         }
                         // A unit of work takes about a nanosecond.
                         self.progress.spent += ROUND_TRIP + Duration::from_nanos(work as u64);

@@ -58,7 +58,7 @@ use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::message::ToNode;
 use scatterback_protocol::trade::{TradeId, TradeMessage, TradeStep};
 use scatterback_protocol::{FeatureLevel, LogId, Seq, Slot, SlotRange, Time};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 /// After this long without an answer, a home tries anew, and whoever waits for an outcome asks again.
@@ -96,7 +96,7 @@ pub struct Trades {
     /// When to tell homes again that this node is busy.
     next_notice: Time,
     /// In the order of the log.
-    gated: Vec<Gated>,
+    gated: VecDeque<Gated>,
     /// What these show is saved.
     unconfirmed: Vec<Gated>,
     /// Each is for the owner of its destination, which may be this node.
@@ -225,7 +225,7 @@ impl Trades {
         let staging = parked.filter(|it| is_staging(&it.message, host));
         let heard = queued.chain(staging).map(|it| (&it.message, it.at));
         let is_vote = |it: &&Gated| matches!(it.message.step, TradeStep::Yes(_));
-        let votes = [&self.gated, &self.unconfirmed]
+        let votes = [&*self.gated.make_contiguous(), &self.unconfirmed]
             .into_iter()
             .flat_map(|it| it.chunk_by(|a, b| a.message.trade == b.message.trade))
             .filter_map(|it| it.iter().find(is_vote))
@@ -256,7 +256,7 @@ impl Trades {
     }
 
     fn send_when_safe(&mut self, message: TradeMessage, has_written: bool, host: &mut dyn Host) {
-        self.gated.push(self.gate(message, has_written, host));
+        self.gated.push_back(self.gate(message, has_written, host));
     }
 
     /// The same for a message that shows nothing unsaved.

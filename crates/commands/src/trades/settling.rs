@@ -304,6 +304,8 @@ pub fn apply(
         if is_commit && is_news {
             shared.trades.work += announce(host.log(), slot, commit, shared) * KEY_WORK;
         }
+        // (rule: waiters-come-before-removals)
+        (shared.trades.yielded).extend(shared.waiters.has_offers().then_some(slot));
         host.log().tidy_at_once(slot, commit);
         has_written = true;
     }

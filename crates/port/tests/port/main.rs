@@ -5,6 +5,7 @@ mod blocking;
 mod clocks;
 mod collections;
 mod commits;
+mod convoys;
 mod dates;
 mod departures;
 mod dropped_writes;

@@ -29,26 +29,47 @@ pub fn ask(rig: &mut Rig, client: usize, command: &str) -> String {
     rig.read(client)
 }
 
+/// One of that line of [`COMMANDS`]. Each key begins with `@`, and many items are so many.
+pub fn random_command(rng: &mut Rng, line: usize, many: usize) -> String {
+    let commands = COMMANDS[line].split(';');
+    let commands = Vec::from_iter(commands.chain(["RENAME K K", "COPY K K REPLACE"]));
+    let template = *rng.choice(&commands).unwrap();
+    let fill_in = |word| match word {
+        "K" => format!("@{{{}}}", ["a", "b", "c"][rng.usize(..3)]),
+        "V" => rng.u16(..2000).to_string(),
+        "V+" | "P+" => Vec::from_iter((0..many).map(|_| rng.u16(..2000).to_string())).join(" "),
+        word => String::from(word),
+    };
+    Vec::from_iter(template.split(' ').map(fill_in)).join(" ")
+}
+
+/// Deletes the keys of those commands.
+pub fn expect_no_leftovers(rig: &mut Rig) {
+    ask(rig, 0, "ACROSS 0 CALL DEL {a} {b} {c}");
+    for _ in 0..2000 {
+        rig.host.log.maintain(rig.clock.wall_ms, true);
+        rig.wait_ms(5);
+        rig.save();
+    }
+    for kind in [
+        Kind::Page,
+        Kind::Anchor,
+        Kind::Intent,
+        Kind::Decision,
+        Kind::Promise,
+        Kind::Verdict,
+    ] {
+        assert_eq!(rig.count(kind), 0, "{kind:?}");
+    }
+}
+
 #[test]
 fn commands_answer_across_slots_as_they_do_within_one_and_leave_nothing_behind() {
-    for (seed, commands) in (0..).zip(COMMANDS) {
-        let commands = Vec::from_iter(
-            commands
-                .split(';')
-                .chain(["RENAME K K", "COPY K K REPLACE"]),
-        );
-        let (across, within, mut rng) = (&mut Rig::new(), &mut Rig::new(), Rng::with_seed(seed));
+    for line in 0..COMMANDS.len() {
+        let (across, within) = (&mut Rig::new(), &mut Rig::new());
+        let mut rng = Rng::with_seed(line as u64);
         for _ in 0..400 {
-            let template = *rng.choice(&commands).unwrap();
-            let fill_in = |word| match word {
-                "K" => format!("@{{{}}}", ["a", "b", "c"][rng.usize(..3)]),
-                "V" => rng.u16(..2000).to_string(),
-                "V+" | "P+" => {
-                    Vec::from_iter((0..600).map(|_| rng.u16(..2000).to_string())).join(" ")
-                }
-                word => String::from(word),
-            };
-            let command = Vec::from_iter(template.split(' ').map(fill_in)).join(" ");
+            let command = random_command(&mut rng, line, 600);
             let home = [0, 15495, 3300][rng.usize(..3)];
             let found = ask(
                 across,
@@ -62,22 +83,7 @@ fn commands_answer_across_slots_as_they_do_within_one_and_leave_nothing_behind()
         }
         let mut saved = entries(&within.saved).map(|it| Encoded::parse(it.unwrap().bytes).unwrap());
         assert!(saved.any(|it| it.kind() == Kind::Page));
-        ask(across, 0, "ACROSS 0 CALL DEL {a} {b} {c}");
-        for _ in 0..2000 {
-            across.host.log.maintain(across.clock.wall_ms, true);
-            across.wait_ms(5);
-            across.save();
-        }
-        for kind in [
-            Kind::Page,
-            Kind::Anchor,
-            Kind::Intent,
-            Kind::Decision,
-            Kind::Promise,
-            Kind::Verdict,
-        ] {
-            assert_eq!(across.count(kind), 0, "{kind:?}");
-        }
+        expect_no_leftovers(across);
     }
 }
 

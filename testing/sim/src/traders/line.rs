@@ -38,7 +38,7 @@ pub(super) struct Line {
     index: usize,
     asker: Box<dyn Asker>,
     timeout: Duration,
-    pause_max: Duration,
+    pub pause_max: Duration,
     /// It keeps to a slot's old owner until that fails it.
     routes: BTreeMap<Slot, Id>,
     idle_sockets: BTreeMap<Id, usize>,

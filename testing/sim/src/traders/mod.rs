@@ -40,6 +40,8 @@ pub(crate) struct Traders {
 #[derive(Default)]
 struct Market {
     slots: Vec<Slot>,
+    /// The traders are many, hardly rest, and mostly wait for convoys.
+    is_rush: bool,
     history: Vec<Transaction>,
     /// The last number that anybody has written.
     last_number: u64,
@@ -74,9 +76,10 @@ impl Traders {
         self.market.slots = slots;
         self.lines
             .push(Line::start(cx, 0, Box::<Photographer>::default()));
-        for index in 1..cx.rng.usize(4..8) {
+        for index in 1..cx.rng.usize(4..8) + 6 * usize::from(self.market.is_rush) {
             let trader = Box::new(Trader::new(cx.rng, index));
-            self.lines.push(Line::start(cx, index, trader));
+            let line = self.lines.push_mut(Line::start(cx, index, trader));
+            line.pause_max /= 1 + 7 * u32::from(self.market.is_rush);
         }
         self.lines
             .push(Line::start(cx, self.lines.len(), Box::<Glancer>::default()));
@@ -147,6 +150,12 @@ pub fn storm_of_trades(world: &mut World) {
         });
         nemesis.storm(world, duration);
     })
+}
+
+/// The same for a crowd.
+pub fn storm_of_convoys(world: &mut World) {
+    world.traders.market.is_rush = true;
+    storm_of_trades(world);
 }
 
 /// After these faults, every request must end, one order must explain all replies, and nothing of any trade may be

@@ -9,6 +9,7 @@ use crate::world::WALL_ORIGIN_MS;
 use crate::world::context::Context;
 use fastrand::Rng;
 use scatterback_history::{Transaction, Version};
+use scatterback_protocol::trade::Crowd;
 use scatterback_protocol::{Slot, Time};
 
 pub(super) struct Trader {
@@ -324,7 +325,16 @@ impl Asker for Trader {
                 true => self.farewell.pop()?,
                 false => cx.rng.pick(&self.habits),
             };
-            let request = self.invent(cx, market, next);
+            let mut request = self.invent(cx, market, next);
+            // An older build does not know these words.
+            if market.is_rush && !cx.setup.mixed_builds {
+                match cx.rng.u8(..8) {
+                    0 => {}
+                    1 | 2 => request.route(request.slot, "ROAMING"),
+                    3 => request.route(cx.rng.pick(&market.slots), "ROAMING JOINING"),
+                    _ => request.route(market.slots[0], "JOINING"),
+                }
+            }
             // The other last moves are reads, which may be repeated too.
             let is_once = request.is_once || market.is_closing;
             self.request = Some(Request { is_once, ..request });
@@ -344,6 +354,13 @@ impl Asker for Trader {
     }
 
     fn take(&mut self, cx: &mut Context, market: &mut Market, reply: Option<Reply>) {
+        let crowd = reply.as_ref().and_then(|it| Crowd::named_in(it.error()?));
+        match (&mut self.request, crowd) {
+            (Some(request), Some(crowd)) => return request.route(crowd.home, "ROAMING JOINING"),
+            // Its receipt may lie at this home by now.
+            (Some(request), None) => request.commands[0].retain(|it| it != "ROAMING"),
+            (None, _) => {}
+        }
         let is_answered = reply.as_ref().is_some_and(|it| !it.is_refusal());
         if let Some(request) = self.request.take_if(|it| is_answered || !it.is_once)
             && (is_answered || reply.is_none())
@@ -355,6 +372,17 @@ impl Asker for Trader {
 }
 
 impl Request {
+    /// If it is a trade, gives it this home and these words.
+    fn route(&mut self, home: Slot, routing: &str) {
+        let command = &mut self.commands[0];
+        command.retain(|it| it != "ROAMING" && it != "JOINING");
+        let across = command.iter().position(|it| it == "ACROSS");
+        if let Some(at) = across.filter(|at| command[at + 2] != "WATCH") {
+            command.splice(at + 1..at + 2, words(&format!("{home} {routing}")));
+            self.slot = home;
+        }
+    }
+
     fn new(cx: &Context, purpose: Purpose, slot: Slot, command: Vec<String>) -> Request {
         Request {
             purpose,

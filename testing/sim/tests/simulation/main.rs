@@ -8,6 +8,7 @@ mod clock_stage;
 mod clock_steps;
 mod clocks;
 mod commits;
+mod convoys;
 mod coordinators_away;
 mod copysets;
 mod counts;

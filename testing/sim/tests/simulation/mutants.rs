@@ -3,7 +3,7 @@
 use crate::races::{self, setup, setup_in_memory};
 use crate::stage::{threads, try_play, without_spares};
 use crate::{
-    circles, clocks, commits, cuts, dates, ends, events, exits, functions, handovers,
+    circles, clocks, commits, convoys, cuts, dates, ends, events, exits, functions, handovers,
     hidden_pauses, jobs, juries, late, limits, losses, messages, old_stores, on_demand, pulses,
     racks, room, salvage, scars, second_ends, steady_time, stranded, torn, trades, witnesses,
     woken,
@@ -234,6 +234,11 @@ fn script(mutant: Mutant) -> Option<Script> {
         | ReadPastPromise => {
             return Some((trades::setup, trades::players_pay_each_other_amid_faults));
         }
+        RiderSeesNoEarlierWrite | RiderBreaksNoWatch => {
+            return Some((Setup::for_trades, scatterback_sim::storm_of_convoys));
+        }
+        ConvoyIgnoresReceipt => return Some((trades::setup, convoys::rider_is_settled)),
+        RidersAreNeverLate => return Some((trades::setup, convoys::rider_is_abandoned)),
         CutIgnoresMoves | InstantIgnoresVerdicts => {
             return Some((trades::setup, cuts::masters_leave_amid_trades_and_snapshots));
         }
