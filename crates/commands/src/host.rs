@@ -4,6 +4,7 @@ use crate::families::witnesses::Juror;
 use crate::outcome::Cause;
 use scatterback_log::Log;
 use scatterback_protocol::map::{ClusterMap, Member};
+use scatterback_protocol::stamp::Watermark;
 use scatterback_protocol::steady::Calendar;
 use scatterback_protocol::takeover::{Fetch, FetchId};
 use scatterback_protocol::{Addr, COPIES, FeatureLevel, Seq, Slot, SteadyClock, Time, Timing};
@@ -57,8 +58,8 @@ pub trait Host {
     }
 
     /// Raises the log's date watermark, and says whether a recovery would find that yet.
-    fn save_date_watermark(&mut self, dates: scatterback_log::Dates) -> bool {
-        scatterback_log::dates::raise_watermark(self.log(), dates);
+    fn save_date_watermark(&mut self, to: Watermark) -> bool {
+        scatterback_log::dates::raise_watermark(self.log(), to);
         true
     }
 

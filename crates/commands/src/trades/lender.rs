@@ -46,6 +46,8 @@ struct Loan {
     shown: Seq,
     /// That of the last message that it has answered.
     round: u32,
+    /// That of the last whose traces it has left.
+    traced: Option<u32>,
     lent_at: Time,
     /// For an undated stamp: the keys of the last round, and when they were lent.
     unjudged: (WriteList, Time),
@@ -511,15 +513,35 @@ pub fn prepare(
         }
         has_writes = false;
     }
-    if has_writes && !append(loan, part, (trade, slot), final_above, host)? {
+    if part.riders.is_none() && loan.traced != Some(part.round) {
+        match leave_traces(heard, part.claim, final_above, now, host, shared) {
+            Err(Stop::Held(..)) => return Ok(false),
+            traced => traced?,
+        }
+    }
+    let timed = timed(trade, part.claim, (now, now), host, shared);
+    let claims = part.riders.iter().flatten().map(|it| it.claim);
+    let latest = claims.fold(sent_by(heard, part.claim), |at, it| {
+        at.max(sent_by(heard, it))
+    });
+    let trades = &mut shared.trades;
+    let loan = trades.loans.get(trade, slot).expect("it was just found");
+    loan.traced = Some(part.round);
+    if has_writes
+        && !append(
+            loan,
+            (part, timed.lag_until(latest)),
+            (trade, slot),
+            final_above,
+            host,
+        )?
+    {
         return Ok(false);
     }
     loan.round = part.round;
     if part.riders.is_none() {
-        note_writes(heard, part.claim, final_above, now, host, shared);
+        shared.written.note_vote(trade, &timed, latest, now);
     }
-    let trades = &mut shared.trades;
-    let loan = trades.loans.get(trade, slot).expect("it was just found");
     let vote = answer(TradeStep::Yes(part.round));
     if !part.is_last {
         trades.outbox.push(vote);
@@ -577,19 +599,17 @@ fn admit(
     Ok(true)
 }
 
-/// From now on, what the running request has named makes older writes late.
-fn note_writes(
+/// Appends the dates of those of the running request's writes that change nothing.
+fn leave_traces(
     heard: &Heard,
     claim: Claim,
     final_above: Option<Seq>,
     now: Time,
     host: &mut dyn Host,
     shared: &mut Shared,
-) {
+) -> Outcome {
     let TradeMessage { trade, slot, .. } = heard.message;
     let timed = timed(trade, claim, (now, now), host, shared);
-    let written = &mut shared.written;
-    written.note_vote(trade, &timed, sent_by(heard, claim), now);
     if let Some((date, loan)) = timed
         .steady_date(now)
         .zip(shared.trades.loans.get(trade, slot))
@@ -600,10 +620,12 @@ fn note_writes(
             final_above,
             inherited_until,
         };
-        let traces = dating::traces(&written.named, date, &timed, place, host.log());
+        let room = (place, host.log().part_bytes());
+        let traces = dating::traces(&shared.written.named, (date, &timed), room, host)?;
         loan.shown =
-            (loan.shown).max(dating::append_traces(&traces, slot, host).unwrap_or_default());
+            (loan.shown).max(dating::append_traces(&traces, slot, host)?.unwrap_or_default());
     }
+    Ok(())
 }
 
 /// Judges each of a convoy's riders as if the earlier ones had taken effect (rule: convoys-are-serial). Returns false if
@@ -622,7 +644,7 @@ fn judge_riders(
     {
         let named = WriteList::checked(&rider.named).unwrap_or_default();
         let names = (&named, &rider.marks[..], Some(&rider.fields[..]));
-        let refusal = match admit(
+        let admitted = match admit(
             heard,
             names,
             (rider.claim, rider.removal),
@@ -631,14 +653,18 @@ fn judge_riders(
             shared,
         ) {
             Ok(false) => return false,
-            Err(Stop::Refused(why)) if !Mutant::RidersAreNeverLate.is_on() => {
-                Some((rider.number, why.into()))
-            }
-            _ => None,
+            Err(refusal) if !Mutant::RidersAreNeverLate.is_on() => Err(refusal),
+            _ => leave_traces(heard, rider.claim, final_above, now, host, shared),
         };
-        if refusal.is_none() {
-            note_writes(heard, rider.claim, final_above, now, host, shared);
-        }
+        let refusal = match admitted {
+            Ok(()) => {
+                let timed = timed(trade, rider.claim, (now, now), host, shared);
+                (shared.written).note_vote(trade, &timed, sent_by(heard, rider.claim), now);
+                None
+            }
+            Err(Stop::Refused(why)) => Some((rider.number, why.into())),
+            Err(_) => return false,
+        };
         let loan = shared
             .trades
             .loans
@@ -653,7 +679,7 @@ fn judge_riders(
 /// Returns false if some of the writes have to wait.
 fn append(
     loan: &mut Loan,
-    part: &Prepare,
+    (part, sent_by): (&Prepare, Time),
     (trade, slot): (TradeId, Slot),
     final_above: Option<Seq>,
     host: &mut dyn Host,
@@ -703,7 +729,7 @@ fn append(
             }
             commit => commit.get_or_insert_with(|| log.begin_commit(slot, Vec::new())),
         };
-        let Some(mut record) = stage(commit, writes, slot, final_above, host)? else {
+        let Some(mut record) = stage(commit, (writes, sent_by), slot, final_above, host)? else {
             return Ok(false);
         };
         let count = record.iter().count();

@@ -6,6 +6,7 @@ use std::ops::{Deref, DerefMut, Range};
 
 /// Below this, system calls and rounding to pages cost more than the heap does.
 pub const MAPPED_BYTES_MIN: usize = 256 << 10;
+pub const CACHE_LINE_BYTES: usize = 64;
 const POPULATE_BYTES: usize = 32 << 10;
 
 /// A large region is mapped by itself: its pages are taken when first touched, and really given
@@ -16,6 +17,8 @@ pub enum Region {
         map: MmapMut,
         /// All its pages were taken beforehand.
         is_populated: bool,
+        /// It still has the pages that its buffer has given up. See [`super::page_pool`].
+        lingers: bool,
     },
 }
 
@@ -28,6 +31,15 @@ impl Region {
         Region::Mapped {
             map,
             is_populated: false,
+            lingers: false,
+        }
+    }
+
+    /// Leaves it empty.
+    pub fn take_pages(&mut self) -> Option<Pages> {
+        match std::mem::replace(self, Region::Heap(Vec::new())) {
+            Region::Heap(_) => None,
+            Region::Mapped { map, .. } => Some(Pages(map)),
         }
     }
 
@@ -39,6 +51,7 @@ impl Region {
         if let Region::Mapped {
             map,
             is_populated: false,
+            ..
         } = self
             && range.end > ahead
         {
@@ -56,6 +69,7 @@ impl Region {
         if let Region::Mapped {
             map,
             is_populated: true,
+            ..
         } = self
         {
             map.get(range)
@@ -113,6 +127,7 @@ impl From<Pages> for Region {
         Region::Mapped {
             map,
             is_populated: true,
+            lingers: false,
         }
     }
 }
@@ -136,6 +151,17 @@ impl DerefMut for Region {
             Region::Heap(bytes) => bytes,
             Region::Mapped { map, .. } => map,
         }
+    }
+}
+
+/// Starts loading these cache lines of `bytes`, as far as there are any.
+#[inline]
+pub fn prefetch_lines(bytes: &[u8], lines: Range<usize>) {
+    for line in lines {
+        let Some(byte) = bytes.get(line * CACHE_LINE_BYTES) else {
+            return;
+        };
+        prefetch(byte);
     }
 }
 

@@ -23,6 +23,7 @@ mod hostile;
 mod jobs;
 mod known_bugs;
 mod late;
+mod layouts;
 mod leaving;
 mod losses;
 mod maps;

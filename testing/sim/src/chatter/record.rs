@@ -5,19 +5,13 @@ use crate::failure::Promise;
 use scatterback_protocol::Time;
 use scatterback_pubsub::Scope;
 use scatterback_resp::frames;
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
+use std::collections::BTreeMap;
 
 #[derive(Default)]
 pub struct Record {
     /// Each has its position as its payload.
     messages: Vec<Sent>,
     ears: Vec<Ear>,
-    /// A node that has hidden a long pause takes late messages for timely ones. That is a known issue, so those that
-    /// were sent at these times may overtake earlier ones.
-    pub blind_times: Vec<Range<Time>>,
-    /// The publishers whose order rests on no clock, since each keeps to one node.
-    pub direct: BTreeSet<usize>,
 }
 
 struct Sent {
@@ -81,6 +75,7 @@ impl Record {
     pub fn hear<'a>(&mut self, ear: usize, items: impl Iterator<Item = &'a [u8]>) {
         let payload = items.last().and_then(frames::string);
         let message = payload.and_then(|it| str::from_utf8(it).ok()?.parse().ok());
+        tracing::debug!("ear {ear} hears message {message:?}");
         let (message, ear): (usize, _) = (message.expect("a payload"), &mut self.ears[ear]);
         assert!(ear.wants(self.messages[message].channel));
         if ear.heard.insert(message, ear.heard.len()).is_some() {
@@ -91,11 +86,6 @@ impl Record {
     pub fn subscribers_of(&self, channel: &str) -> usize {
         let open = self.ears.iter().filter(|it| !it.is_closed);
         open.filter(|it| it.wants(channel)).count()
-    }
-
-    fn may_overtake(&self, sent: &Sent) -> bool {
-        !self.direct.contains(&sent.series.0)
-            && self.blind_times.iter().any(|it| it.contains(&sent.sent_at))
     }
 
     pub fn check(&self) {
@@ -110,10 +100,7 @@ impl Record {
             let mut last_places = BTreeMap::new();
             for (message, sent) in confirmed().filter(|it| ear.wants(it.1.channel)) {
                 let wrong = match ear.heard.get(&message) {
-                    Some(&at)
-                        if last_places.insert(sent.series, at) > Some(at)
-                            && !self.may_overtake(sent) =>
-                    {
+                    Some(&at) if last_places.insert(sent.series, at) > Some(at) => {
                         "has heard too early"
                     }
                     None if !ear.is_closed && ear.since < sent.sent_at => {

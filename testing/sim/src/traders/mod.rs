@@ -119,6 +119,14 @@ impl Setup {
         }
     }
 
+    /// The same at the highest feature level from the start.
+    pub fn for_convoys(seed: u64) -> Setup {
+        Setup {
+            mixed_builds: false,
+            ..Setup::for_trades(seed)
+        }
+    }
+
     /// The same for proxies, which give a trade a link of its own only where they do so for long requests.
     pub fn for_proxied_trades(seed: u64) -> Setup {
         Setup {

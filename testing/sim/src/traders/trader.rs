@@ -326,8 +326,7 @@ impl Asker for Trader {
                 false => cx.rng.pick(&self.habits),
             };
             let mut request = self.invent(cx, market, next);
-            // An older build does not know these words.
-            if market.is_rush && !cx.setup.mixed_builds {
+            if market.is_rush {
                 match cx.rng.u8(..8) {
                     0 => {}
                     1 | 2 => request.route(request.slot, "ROAMING"),

@@ -11,7 +11,7 @@ use scatterback_sim::{Promise, Setup, World, storm_of_convoys};
 
 #[test]
 fn one_order_explains_all_convoys_under_random_faults() {
-    play_with(Setup::for_trades, storm_of_convoys);
+    play_with(Setup::for_convoys, storm_of_convoys);
 }
 
 #[test]
