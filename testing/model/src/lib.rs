@@ -10,12 +10,13 @@
 //! [`leases`] shows in the same way that no read is stale although a master's clock stands still.
 //! [`jury`] adds a head's spares to both, and has leases of two lengths. In [`witnesses`], the reader asks the jurors itself.
 //!
-//! [`late`] does the same for the writes of clients that have closed, and [`commits`] for a request
+//! [`late`] does the same for the writes of clients that have closed, [`convoys`] for trades that go together, and [`commits`] for a request
 //! whose writes take several records. [`instants`] shows that a snapshot is of one instant, and [`scars`] that
 //! an accepted loss changes no answer, and [`will`] that nothing which a standing heir has loaded does.
 
 pub mod clocks;
 pub mod commits;
+pub mod convoys;
 pub mod fencing;
 pub mod functions;
 pub mod instants;

@@ -2,6 +2,7 @@
 
 mod clocks;
 mod commits;
+mod convoys;
 mod fencing;
 mod functions;
 mod jury;

@@ -24,6 +24,11 @@ fn an_abandoned_rider_replaces_no_newer_value() {
     play_with(setup, rider_is_abandoned);
 }
 
+#[test]
+fn only_one_of_two_riders_that_watch_a_key_writes_it() {
+    play_with(setup, riders_watch_one_key);
+}
+
 /// Two keys with their masters, which differ.
 fn near_and_far(world: &mut World, purses: &[String]) -> [(String, usize); 2] {
     let placed = |it: &String| Some((it.clone(), world.observer.owner(Slot::of(it.as_bytes()))?));
@@ -69,6 +74,31 @@ pub fn rider_is_settled(world: &mut World) {
     world.run_for(SECOND);
     let has_run = world.heard(settler) != [Reply::Array(Vec::new())];
     expect(world, &far, if has_run { "2" } else { "1" });
+}
+
+/// They gather behind a first convoy, which does not write that key.
+pub fn riders_watch_one_key(world: &mut World) {
+    let (purses, _) = purses_and_time(world);
+    let [near, far] = near_and_far(world, &purses);
+    let [home, other] = [&near.0, &far.0].map(|it| Slot::of(it.as_bytes()));
+    world.listen(far.1, &format!("SET {} 0", far.0));
+    world.run_for(SECOND / 10);
+    let watcher = world.listen(far.1, &format!("ACROSS {other} WATCH {}", far.0));
+    world.run_for(SECOND / 10);
+    let [Reply::Bulk(token)] = world.heard(watcher) else {
+        panic!("no token")
+    };
+    let watched = format!("WATCHED {} {}", far.0, token.escape_ascii());
+    delay(world, |it| matches!(it, TradeStep::Borrow(_)));
+    world.listen(near.1, &format!("ACROSS {home} JOINING CALL GET {}", far.0));
+    world.run_for(SECOND / 250);
+    for _ in 0..2 {
+        world.listen(
+            near.1,
+            &format!("ACROSS {home} JOINING {watched} CALL INCR {}", far.0),
+        );
+    }
+    expect(world, &far, "1");
 }
 
 pub fn rider_is_abandoned(world: &mut World) {

@@ -234,7 +234,8 @@ fn script(mutant: Mutant) -> Option<Script> {
         | ReadPastPromise => {
             return Some((trades::setup, trades::players_pay_each_other_amid_faults));
         }
-        RiderSeesNoEarlierWrite | RiderBreaksNoWatch => {
+        RiderBreaksNoWatch => return Some((trades::setup, convoys::riders_watch_one_key)),
+        RiderSeesNoEarlierWrite => {
             return Some((Setup::for_convoys, scatterback_sim::storm_of_convoys));
         }
         ConvoyIgnoresReceipt => return Some((trades::setup, convoys::rider_is_settled)),
