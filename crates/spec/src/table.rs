@@ -265,7 +265,7 @@ macro_rules! with_table { ($reader:ident) => { $reader! {
     "Transactions and retries" {
         Control(transactions::discard) => read(1, Keys::None, "DISCARD"),
         Control(transactions::exec) => read(1, Keys::None, "EXEC"),
-        Server(trades::across) => read(-3, Keys::None, "ACROSS home-slot WATCH key | [WATCHED key token ...] [RESUMED] CALL command ... | EXEC [count command ...]").is(&[Internal]),
+        Server(trades::across) => read(-3, Keys::None, "ACROSS home-slot WATCH key | [ROAMING] [JOINING] [WATCHED key token ...] [RESUMED] CALL command ... | EXEC [count command ...]").is(&[Internal]),
         Control(transactions::multi) => read(1, Keys::None, "MULTI"),
         Control(once::once) => write(-6, Keys::Wrapped, Nothing, "ONCE client seq acked sent-ms command [argument ...]"),
         Control(transactions::unwatch) => read(1, Keys::None, "UNWATCH"),

@@ -1,0 +1,54 @@
+# Hot keys across slots: lines and convoys
+
+**Each locked key has a line by age. Short trades that crowd at a key are sent to one home, which runs up to 256 of them as one trade.** The line alone ended the repeats, and not the collapse.
+
+## The problem
+
+A key is locked through one [trade](trades.md)'s round trips and saves, so it passed about 400 a second with real syncs, and under 130 when 1,500 clients waited.
+Waiters were tried again in every turn, timed out after 20 ms, and began anew. After a burst of 3 s on 40 accounts, each request was begun 8 to 10 times, and the cluster stayed at half its usual rate.
+
+## The line (bd608e3c)
+
+A `Borrow` that meets an older trade's lock, or a promise, stands in that key's line. Only the head is woken. An older trade still takes a key from a younger one, whose home now hears of that at once.
+The lender says `Busy` while the line moves. While it stands still, a home that has other keys gives them back as before, so a long script or a dead master still blocks no third key.
+
+**Our wrong guess was that the repeats were the collapse.** With the line, the burst's requests were begun again 0.00 times, and the cluster still stayed at 440 to 515 a second, with waits of 1.2 s, where 760 had taken 8 ms.
+Strict order makes chains: a read of eight keys holds seven while it waits for the eighth. With 700 requests on 40 keys they run nearly one at a time. The line did end the repeats of wide trades, which are too large for convoys.
+
+## Where a convoy forms
+
+| option | verdict |
+|---|---|
+| In a proxy, with one receipt and one stamp for all. | A throwaway made 22,400 a second. But each proxy has its own convoy, so a hundred proxies are back at one request for each round. One stamp is also wrong for the others' clients. Not built. |
+| Each home passes its requests to the leader, and each receipt is borrowed like a key. | It needs no change at the doors. But every request then costs two masters a message and a promise more, and its home can no longer say that it has had no effect. Not built. |
+| **The lender names a home, and the door sends the request there.** | Chosen. A home need not have any of the keys. All receipts then lie in one slot, and go into the verdict's record. |
+
+The door remembers the key for 2 s, and takes any word of a request for a key, since the Rust client knows only the first. A request under its client's own `ONCE` keeps its home, where a retry will look for its receipt. It still gathers with the others of that home.
+
+| choice | why |
+|---|---|
+| A third trade in a line is sent to that key's slot. | With one or two, waiting is cheaper than another home. All doors choose the same slot. |
+| Of two convoys that meet, the one with the higher slot moves. | We first meant to move the smaller. Sizes change with each round, so two crowds could swap places for ever. |
+| Only a convoy of four draws others. | By our estimate, a uniform load with 5% of its keys locked would otherwise gather at one master, one collision at a time. |
+| The node runs the riders itself, on copies of their arguments. | If each ran in its own connection's turn, the order would be the scheduler's, and the last record would need one of them as its owner. |
+| The next convoy forms when the last verdict is saved. | Earlier, it would wait for that save in a line that stands still, and time out on slow disks. |
+| A rider that publishes, is long, or fails goes alone. | An error may rest on a write that does not count yet. Messages are numbered in the order in which their connections end. |
+
+## Late riders
+
+Only a key's owner can judge a stamp, and only after the commands have run. So each `Prepare` lists the riders' stamps and names, and the owner judges them in order. If one is late, the convoy runs again without it.
+We weighed judging by the dates in the copies, before the run. Those allow 1 ms for the clocks, so they would drop unread writes that have no rival. Riders run in the order of their last signs of life, which makes the fewest late.
+Additions are late only behind an overwrite, so payments never pay for this.
+
+## What the first version had wrong
+
+- **Every held trade ran again at each save.** A hold ended whenever the backups confirmed anything, which was a poll in disguise. With 1,500 clients on one key, the home then made 8,400 a second.
+- **Each turn went through all held requests.** Those that no condition concerns now have a table of their own.
+- **The proxy and the Rust client kept 32 spare links,** so each convoy closed and opened 200. The proxy also searched all its links for each request.
+- **A trade could pass a blocked client.** If one pushed and the next deleted the list, the second got its lock before the waiter's turn. That was so for lone trades too. Within a convoy, such a removal now takes the next.
+
+## Evidence
+
+[The model](../testing/model/src/convoys.rs) has two clients with three attempts each, 303,173 states, and eight planted flaws. It leaves out stamps and watches.
+In the simulator, three seeds in 25 have up to twelve traders that mostly ride, under random faults, and search for a serial order. Four mutants are caught.
+The port's test sends random commands on large collections in convoys of eight, and compares each reply with one slot's.
