@@ -567,11 +567,14 @@ pub fn prepare(
     Ok(true)
 }
 
+/// The keys, their marks and their fields, as in [`Prepare`].
+type Names<'n> = (&'n WriteList, &'n [u8], Option<&'n [(u64, u64)]>);
+
 /// Makes these names those of the running request, and fails if its writes must not be made. Returns false if that is
 /// not known yet.
 fn admit(
     heard: &Heard,
-    (named, marks, fields): (&WriteList, &[u8], Option<&[(u64, u64)]>),
+    (named, marks, fields): Names,
     (claim, removal): (Claim, Option<Removal>),
     now: Time,
     host: &mut dyn Host,
