@@ -49,6 +49,9 @@ The earlier fix for seed 2952 had covered only the repeats before the correction
 - **Seed 3697:** by our reading of the trace, the rival had run at a master that was cut off, and was never saved. After a write's deadline, `-LATE` now waits until the log is saved, so the door tries the heir if it never is. Before the deadline it does not, since each repeat on a hot key would cost a sync.
 - **Seed 1385 of an intermediate commit:** all nodes restarted, and the new era stepped the time by 46 ms. One proxy missed that for 1.5 s, because its rounds are 250 ms apart and fell into outages. A door now asks at once when two of its three nodes have died, and then after 8, 16 and 32 ms and so on. That narrows case C, and cannot close it.
 
+- **A write of a field gave way to any later write of its key, even at the heir,** whose ring knows the fields. That is the usual case, since a write is held because its master is down. The heir's own write had replaced the date by which the dead master's were judged.
+  So for a minute after a takeover, a master notes that date before it first changes a key's fields, for up to 32,768 keys. That costs those writes one probe of a table, and the first a look-up.
+
 We did not give fields dates of their own. A filter of recent fields in each collection's entry would fill up on just the hashes that are contested.
 
 ## Lifetimes

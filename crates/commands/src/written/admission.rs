@@ -95,7 +95,8 @@ pub fn date<'a>(
         final_above,
         inherited_until: request.host.inherited_until(),
     };
-    let (written, log) = (&request.shared.written, request.host.log());
+    let (written, log) = (&mut request.shared.written, request.host.log());
+    dating::note_inherited(written, place, log, request.clock.now);
     dating::date(&mut effects.writes, &written.named, date);
     dating::carry(&mut effects.writes, written, timed, place, log);
     if !written.named.counted().any(|it| it.needs_trace()) {

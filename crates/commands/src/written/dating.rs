@@ -13,7 +13,7 @@ use crate::commit::{self, Obstacle};
 use crate::gate;
 use crate::host::{Access, Host};
 use crate::outcome::{Cause, OUT_OF_MEMORY, Outcome, Stop};
-use scatterback_datatypes::named::{Class, Name, Named};
+use scatterback_datatypes::named::{Class, Fields, Name, Named};
 use scatterback_log::{
     AppendError, DATES_KEPT, Date, Dates, Entry, Intent, Kind, Log, Write, dates, hidden_tag,
 };
@@ -91,6 +91,31 @@ pub fn carry_from<'w>(
     };
     let dates = joined(own, before, log);
     Write { dates, ..write }
+}
+
+/// Goes before the running request changes fields.
+#[inline]
+pub fn note_inherited(written: &mut Written, place: Place, log: &Log, now: Time) {
+    if !written.inherited.is_of_use(place.inherited_until, now) {
+        return;
+    }
+    let rings_since = (written.keys.known_since).max(written.fields.known_since);
+    let times = (rings_since.max(place.inherited_until), now);
+    for name in (written.named.counted()).filter(|it| it.fields == Fields::Listed) {
+        written.inherited.note(name.hash, times, || {
+            let key = written.named.key(name);
+            let (kind, dates) = stored(log, place.slot, key, place.final_above)?;
+            Some(with_watermark(kind, dates, log).changed)
+        });
+    }
+}
+
+/// A key's dates, with those that stand for it if it has none.
+fn with_watermark(kind: Kind, dates: Dates, log: &Log) -> Dates {
+    match kind == Kind::Tombstone || dates == Dates::NONE {
+        true => dates.and(dates::watermark(log).absent),
+        false => dates,
+    }
 }
 
 /// A key that is not settled was last written by the earlier owner, if at all.
@@ -232,10 +257,12 @@ pub fn squeeze(writes: &mut [Write], slot: Slot, log: &mut Log) -> bool {
 }
 
 /// Judges a request by the dates of its keys and of their traces. `is_touchy` says that any change counts.
+/// `unknown_change` may give the last change of a key that the ring has not judged already.
 #[cold]
 pub(super) fn judge(
     named: &Named,
     is_touchy: impl Fn(&Name) -> bool,
+    unknown_change: impl Fn(&Name) -> Option<Date>,
     (slot, seen, writer): (Slot, Time, u64),
     host: &mut dyn Host,
 ) -> Verdict {
@@ -261,14 +288,13 @@ pub(super) fn judge(
                 continue;
             };
             if source == key {
-                if kind == Kind::Tombstone || dates == Dates::NONE {
-                    dates = dates.and(watermark.absent);
-                }
+                dates = with_watermark(kind, dates, log);
                 if is_touchy(name) && is_rival(watermark.idle_change)
                     || is_rival(watermark.idle_deletion) && is_rival(dates.changed.without_lag())
                 {
                     return Verdict::Late;
                 }
+                dates.changed = unknown_change(name).unwrap_or(dates.changed);
             }
             if is_rival(dates.replaced) || is_touchy(name) && is_rival(dates.changed) {
                 return Verdict::Late;

@@ -8,7 +8,8 @@
 //! | does anything else | the key was replaced, or after its deadline, changed at all |
 //!
 //! A [ring] knows the latest writes. For a stamp from before those, or from before the slot came here, the
-//! key's entry has its [dates](dating). Fields have none, so any change of their key then counts.
+//! key's entry has its [dates](dating). Fields have none, so any change of their key then counts, unless
+//! the ring has it.
 //!
 //! On a hot key, every repeat of a late write would be late again. So its keys are then kept for it, and
 //! the writes that are sent later wait. Earlier ones need not, since its client was still there after them.
@@ -18,6 +19,7 @@ mod clocks;
 pub mod dating;
 pub mod effect;
 pub mod flush;
+mod inherited;
 mod ring;
 
 pub use clocks::Timed;
@@ -25,6 +27,7 @@ pub use named::{Class, Named, hash};
 
 use crate::host::Host;
 use clocks::Clocks;
+use inherited::Inherited;
 use named::{ANY_FIELD, Fields, MARKS, Name, REPLACED, TAKEN};
 use ring::{Deed, ENTRIES_MAX, Ring};
 use scatterback_datatypes::named;
@@ -47,6 +50,7 @@ pub struct Written {
     pub clocks: Clocks,
     keys: Ring,
     fields: Ring,
+    inherited: Inherited,
     /// The last of each door, the latest last.
     flushes: VecDeque<Deed>,
     flushed_at: Option<Time>,
@@ -117,16 +121,20 @@ impl Written {
             false if timed.is_unplaced && host.inherited_until() > Time(0) => Time::NEVER,
             false => (host.inherited_until()).max(Time(timed.is_before_clock.into())),
         };
-        let are_fields_lost = timed.since < self.fields.known_since.max(inherited_until)
-            && undated.is_none()
-            && !Mutant::ForgottenFieldsRun.is_on();
-        // Whether any change of the key makes it late.
-        let is_touchy = |name: &Name| match name.fields {
+        // Whether any change of the key makes it late, among those whose fields are known from that time on.
+        let is_touchy_from = |name: &Name, known_since: Time| match name.fields {
             _ if undated == Some(Undated::Open) || Mutant::OneDateForAll.is_on() => true,
-            Fields::Listed | Fields::Unknown if are_fields_lost => true,
+            Fields::Listed | Fields::Unknown
+                if timed.since < known_since
+                    && undated.is_none()
+                    && !Mutant::ForgottenFieldsRun.is_on() =>
+            {
+                true
+            }
             Fields::Unknown => is_overdue,
             Fields::Listed | Fields::None => is_overdue && name.class >= Class::Changes,
         };
+        let is_touchy = |name: &Name| is_touchy_from(name, self.fields.known_since);
         let of_keys = self.keys.rivals(timed, self.named.hashes().len());
         let of_fields = self.fields.rivals(timed, self.named.fields().len());
         let has_rival = |name: &Name| {
@@ -166,12 +174,19 @@ impl Written {
             Some(_) if inherited_until <= timed.since && !self.keys.may_have_lost_rival(timed) => {
                 Verdict::InTime
             }
-            Some(seen) => dating::judge(
-                &self.named,
-                is_touchy,
-                (slot, seen, timed.stamp.writer),
-                host,
-            ),
+            Some(seen) => {
+                let fields_since = self.fields.known_since.max(inherited_until);
+                let rings_since = fields_since.max(known_since);
+                dating::judge(
+                    &self.named,
+                    |name| is_touchy_from(name, fields_since),
+                    |name| {
+                        (self.inherited.get(name.hash, rings_since)).filter(|_| !is_touchy(name))
+                    },
+                    (slot, seen, timed.stamp.writer),
+                    host,
+                )
+            }
             None if self.may_be_late_without_dates(timed, (slot, inherited_until), host) => {
                 Verdict::Late
             }

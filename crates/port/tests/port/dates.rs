@@ -214,6 +214,29 @@ fn check_table(meanwhile: Meanwhile) {
 }
 
 #[test]
+fn a_new_masters_own_writes_count_only_against_what_they_meet() {
+    let fields = OTHER_FIELDS.iter().map(|it| (it.0, it.1, false));
+    let cases = CASES.iter().map(|it| (it.0, it.1, it.2)).chain(fields);
+    for (older, newer, is_late) in cases.filter(|it| !it.1.starts_with("ACROSS")) {
+        for (number, form) in forms_of(older).into_iter().enumerate() {
+            let rig = &mut Rig::new();
+            let stamp = begin(rig);
+            rig.wait_ms(30);
+            fail_over(rig);
+            rig.ask(newer);
+            let found = forward_words(rig, stamp, form).starts_with("-LATE");
+            assert_eq!(found, is_late, "{older} in form {number}, for {newer}");
+        }
+    }
+    let rig = &mut Rig::new();
+    let stamp = begin(rig);
+    rig.ask("HSET h f new");
+    fail_over(rig);
+    rig.ask("HSET h g new;HSET h g newer");
+    assert!(forward(rig, stamp, "HSET h f old").starts_with("-LATE"));
+}
+
+#[test]
 fn before_its_deadline_a_write_is_late_only_for_an_overwrite() {
     catching(&[Mutant::OverwriteHasGrace], |_| {
         check_table(Meanwhile::NoTime)
