@@ -170,6 +170,14 @@ impl Log {
         self.store.get(slot, key).map(Encoded::decode)
     }
 
+    /// As [`Self::get`] for a reader that needs only parts of it, and [`Self::is_unsaved`].
+    #[inline]
+    pub fn get_encoded(&self, slot: Slot, key: &[u8]) -> Option<(Encoded<'_>, bool)> {
+        let (entry, location) = self.store.get_located(slot, key)?;
+        let is_unsaved = !self.is_saved(entry.seq()) && self.tail.is_unsaved(&self.store, location);
+        Some((entry, is_unsaved))
+    }
+
     /// As [`Self::get`], but of a string only this part may be used. Also returns how many bytes it has checked.
     pub fn get_part(
         &self,
@@ -206,7 +214,13 @@ impl Log {
 
     /// Makes the next [`Self::get`] or [`Self::append`] of these keys faster.
     pub fn prefetch(&self, keys: &[&[u8]]) {
-        self.store.prefetch(keys);
+        let distinct = keys.chunk_by(|a, b| a == b).map(|it| it[0]);
+        self.store.prefetch(distinct.map(|it| (Slot::of(it), it)));
+    }
+
+    /// The same for keys of one slot.
+    pub fn prefetch_in<'k>(&self, slot: Slot, keys: impl Iterator<Item = &'k [u8]>) {
+        self.store.prefetch(keys.map(|it| (slot, it)));
     }
 
     /// As [`Self::prefetch`], and then visits what is probably each key's entry, with the key's
@@ -214,8 +228,8 @@ impl Log {
     /// to prefetch next.
     pub fn peek<'a, 'k>(
         &'a self,
-        keys: impl Iterator<Item = (Slot, &'k [u8])>,
-        visit: impl FnMut(usize, Entry<'a>),
+        keys: impl ExactSizeIterator<Item = (Slot, &'k [u8])>,
+        visit: impl FnMut(usize, Encoded<'a>),
     ) {
         self.store.peek(keys, visit);
     }
@@ -491,10 +505,7 @@ impl Log {
     /// tell, because a replayed entry was numbered by another log.
     pub fn is_unsaved(&self, slot: Slot, key: &[u8]) -> bool {
         let location = self.store.locate(slot, key);
-        location.is_some_and(|it| match self.store.buffers().chain(it) {
-            Some(_) => !self.is_saved(self.store.entry(it).seq()),
-            None => self.tail.unsaved().contains(self.store.buffers(), it),
-        })
+        location.is_some_and(|it| self.tail.is_unsaved(&self.store, it))
     }
 
     /// Whether some write to these slots is not saved yet.
@@ -839,6 +850,7 @@ impl Log {
     pub fn maintain(&mut self, wall_ms: u64, may_append: bool) -> bool {
         Stopwatch::CleanerTurn.time(|| {
             self.backpressure.set_clock_max(None);
+            self.store.buffers_mut().page_pool().now_ms = wall_ms;
             self.budget.repay(self.store.footprint());
             self.observers.captures.forget_idle(wall_ms);
             self.observers.scars.end_holds(Some(wall_ms));

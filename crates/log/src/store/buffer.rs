@@ -9,7 +9,8 @@
 use super::chain::{Chain, Pins};
 use super::damage::{self, Verify};
 use super::dead_tombstones::DeadTombstones;
-use super::region::{Region, prefetch};
+use super::page_pool::PagePool;
+use super::region::{CACHE_LINE_BYTES, Region, prefetch_lines};
 use scatterback_format::entry::{Encoded, Kind};
 use scatterback_probes::Mutant;
 use scatterback_protocol::image::{BufferImage, DAMAGED, require};
@@ -254,7 +255,7 @@ impl Buffer {
     }
 
     /// The entry's checksum is not checked: see [`Verify`].
-    #[inline]
+    #[inline(always)]
     pub fn entry(&self, offset: usize) -> Encoded<'_> {
         Encoded::parse(&self.region[offset..self.held.end]).unwrap_or_else(|_| damage::stop())
     }
@@ -269,7 +270,7 @@ impl Buffer {
     }
 
     /// None unless the entry at `offset` is a composite.
-    #[inline]
+    #[inline(always)]
     pub fn chain(&self, offset: usize) -> Option<Chain> {
         let bytes = self.holds_composites.then(|| self.entry(offset).len())?;
         Some(Chain::decode(&self.region[offset + bytes..], bytes))
@@ -289,11 +290,8 @@ impl Buffer {
     #[inline]
     pub fn prefetch_after(&self, passed: Range<usize>) {
         let ahead = self.region.get(passed.start + PREFETCH_BYTES..);
-        let ahead = ahead.unwrap_or_default().iter();
-        ahead
-            .take(passed.len().min(PREFETCH_BYTES))
-            .step_by(64)
-            .for_each(prefetch);
+        let lines = passed.len().min(PREFETCH_BYTES).div_ceil(CACHE_LINE_BYTES);
+        prefetch_lines(ahead.unwrap_or_default(), 0..lines);
     }
 
     /// Starts loading the place of these bytes, counted from its end, if writing there would miss
@@ -421,8 +419,14 @@ impl Buffer {
     }
 
     /// Gives back all memory outside `keep`, and returns how much that was.
-    pub(super) fn shrink(&mut self, keep: Range<usize>) -> usize {
-        self.region.shrink(self.held(), keep.clone());
+    pub(super) fn shrink(&mut self, keep: Range<usize>, pool: &mut PagePool) -> usize {
+        // Only a buffer whose entries all leave is shrunk from its front.
+        let is_emptying = keep.start > 0 || self.live_entries == 0;
+        pool.release(
+            &mut self.region,
+            [self.held.clone(), keep.clone()],
+            is_emptying,
+        );
         let freed = self.held.len() - keep.len();
         self.held = keep;
         freed
