@@ -226,7 +226,7 @@ fn a_connection_ends_in_silence_if_the_log_dies_with_its_riders_verdict() {
     arrive(rig, &riders);
     while convoys(rig) == 0 {
         let appended = rig.host.log.take_appended(usize::MAX).map(|it| it.last_seq);
-        appended.inspect(|&it| _ = rig.host.log.mark_saved(it));
+        appended.inspect(|&it| rig.host.log.mark_saved(it));
         rig.turn();
     }
     rig.clients.abandon_log();
