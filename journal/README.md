@@ -126,6 +126,7 @@ master's keys waited until its whole log had been replayed.
 - [consumer-groups.md](consumer-groups.md): a group's state as further items of its stream
 - [uniques-and-places.md](uniques-and-places.md): HyperLogLogs and the geo commands
 - [proxy-threads.md](proxy-threads.md): a thread for each connection's life, and the one order of closes that all threads need
+- [shedding-at-the-proxy.md](shedding-at-the-proxy.md): clients that time out and come back, and a proxy's memory
 - [confined-scripts.md](confined-scripts.md): a proof that lets a pipeline's scripts go side by side, and batches from a whole read
 - [scripts.md](scripts.md): why Lua scripts run in an interpreter of our own
 - [functions.md](functions.md): keeping libraries in the map, and running a library's body for each call
@@ -134,6 +135,7 @@ master's keys waited until its whole log had been replayed.
 - [kept-messages.md](kept-messages.md): how a confirmed message outlives its node, a cut link and a change of master
 - [two-feeds.md](two-feeds.md): how a proxy's subscribers outlive a node, and are counted once
 - [snapshots.md](snapshots.md): reading a slot at one instant while it is written, and moving in from Redis
+- [convoys.md](convoys.md): a line for each locked key, and trades that want the same keys as one
 - [trades.md](trades.md): atomic requests across slots, and an `MGET` in one round trip
 - [following.md](following.md): following a live Redis, comparing it while it is written, and a switch in rounds
 - [instants.md](instants.md): one instant for a whole snapshot, and how its parts agree on it

@@ -781,3 +781,7 @@ Each file lists the changes and their verdicts. Their second and third readers a
 ## Masters that lag
 
 - [lagging-masters.md](changed-fault-tests/lagging-masters.md)
+
+## The proxy's memory and timeouts
+
+- [proxy-limits.md](changed-fault-tests/proxy-limits.md)

@@ -27,6 +27,7 @@ listed_enum! {
         ReadWitnessed,
         ReadConfirmedAfterwards,
         WatchFailed,
+        ConvoyArrived,
         JobCommitted,
         JobBroken,
         WriteHeldForJob,
