@@ -59,6 +59,7 @@ master's keys waited until its whole log had been replayed.
 - [cut-off-coordinator.md](cut-off-coordinator.md): keeping a coordinator that is cut off with a few nodes from condemning the rest
 - [many-deaths.md](many-deaths.md): from a verdict to the manifests, for one death, a zone, and a thousand nodes
 - [standing-heirs.md](standing-heirs.md): keeping a living master's key directories warm, in one table that follows the cleaner
+- [heirs-apart.md](heirs-apart.md): standing heirs on 24 and 201 separate machines, and each node's own patience
 - [jurors-first.md](jurors-first.md): who names the standing heirs, and who is told first of a death
 - [without-a-coordinator.md](without-a-coordinator.md): why one crash need not stop every master while the coordinators
   are down

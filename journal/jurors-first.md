@@ -68,8 +68,28 @@ We traced the coordinator's turns in [the model](full-size.md), with 1,000 maste
 
 The changes of step 1 were not timed apart. A synopsis counts only for the head that it names, and must equal the digest when that arrives. A master with over 256 slots sends none.
 
+## A zone
+
+The same model, with 333 masters silent at once. Each row is one run on a busy machine, and adds to the rows above it. *Cold* slots went to another node than their standing heir, and each of their logs then cost the coordinator 90 ms, one after another.
+
+| what the trace showed | the change | most ends are sent at, ms | cold slots | every key |
+|---|---|---|---|---|
+| at first | | 900 to 1,450 | 770 | 5,399; 6,968 |
+| Each end had lost a copy, so two digests of 250 kB came for it, and left again with every repeat of the order. One map of 250 kB for each of 667 nodes took 100 ms. One heir without room made its whole log cold. | The copier fetches the digest from its origin. Long maps are deflated, and then take 33 ms. Only that heir's share goes elsewhere. | 420 | 68 | 4,636; 4,137 |
+| Entering 100,000 replicas took 100 ms, mostly in the allocator. | One set of pairs, in place of a set for each segment. That takes 68 ms. | 400 | | |
+| We guessed that the rack counted for too much in the choice of heirs. | The zone's and the rack's slots are one score. **It gained nothing.** | | 61 | 4,353 |
+| The same nodes were overloaded in every run. Candidates were neighbours in one fixed order, so a node among many of the ward's zone always won. | Candidates are drawn anew each time. | 415 | **0** | **636** |
+
+The three changes of the second row were not timed apart. The last ends are those whose copies shared a disk: 8 MB are read and written in 190 ms, and a fifth of the copies meet another.
+
+| option for the map | verdict |
+|---|---|
+| Nodes pass it on, in a tree | It would not grow with the cluster. But a node takes a map only from a sender that has heard its last inquiry, so that needs a new rule. Not built. |
+| A change that only says "follow the will" | Other nodes do not know the wills. Not built. |
+| **Deflate it once** | Chosen. It is one call, and also shortens the whole maps after a restart. |
+
 ## What is left
 
-- **A zone takes seconds in the model.** Nearly every end has lost a copy there, so its digest passes through the coordinator after all. A copy could fetch the digest from its origin. Commits that touch 333 recoveries take 30 to 120 ms each.
+- **The coordinator's turns are still long:** 70 ms to assign a zone's slots, 90 to publish them, and 20 to 45 for each manifest afterwards. The aim was 5.
 - **Jurors list all their replicas.** Among 12 nodes the circle is nearly everyone, and an end of 7,500 segments was proven in 13 ms, against 4 for 740. A seal could list only the last heads, if the proof then used no missing file as evidence.
 - **Proxies do not ask the heirs,** so their news still takes a time that grows with the cluster: 1.6 ms for each slice in the model.

@@ -45,3 +45,11 @@ A process that finds another in its node's entry now vouches for nothing. `a_pro
 
 The simulator's `replacements.rs` joins the halves: it replaces a node under its name, lets the first process return, and reads that one's inventory. Both its tests fail if the node does not tell its backup, and `a_process_that_learns_of_its_death_and_its_replacement_at_once_vouches_for_nothing` also fails with the first try.
 For that, the process must hear nothing but one current map. It otherwise learns of its death from a backup, and any later map shows it the replacement. The tests do not go on to the lost write, and random seeds never have two processes of one name.
+
+## A fourth case
+
+**Who found it.** Seed 81 of bd608e3c, with `durability = "memory"`.
+
+**The cause.** A backup had run without a break, and had failed to make the next head's file. It listed that file as damaged, which is also how one that has lost writes looks. So it could not show that the head had saved nothing.
+
+**The fix.** A sealed inventory leaves such a file out. That believes nothing new: the same backup, with a disk that was only stuck, would have given the same answer. `a_backup_that_could_not_make_the_next_head_shows_that_it_saved_nothing` fails without it.

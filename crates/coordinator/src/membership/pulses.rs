@@ -50,8 +50,10 @@ struct Case {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Silence {
     Short,
-    /// It is past the observer's limit, and only patience excuses it.
+    /// It is past the observer's limit, but within the cluster's patience.
     Excused,
+    /// Only the node's own patience excuses it, which does not hold if its rack has fallen silent too.
+    Habitual,
     TooLong,
 }
 
@@ -146,6 +148,14 @@ impl Pulses {
     /// Moves each case on, by what the nodes that are alive in this state have said.
     pub fn review(&mut self, now: Time, state: &State) {
         self.nodes = state.map.members.len();
+        let rack_of = |log| {
+            state.map.members[&state.logs.get(&log)?.node]
+                .profile
+                .rack
+                .as_ref()
+        };
+        let overdue = self.cases.iter().filter(|it| it.1.stage > Stage::Suspect);
+        let silent_racks = BTreeSet::from_iter(overdue.filter_map(|(&log, _)| rack_of(log)));
         for (&log, case) in &mut self.cases {
             let is_alive = |log| state.live_log(log).is_some();
             let observers = || case.observers.iter().filter(|it| is_alive(*it.0));
@@ -156,8 +166,12 @@ impl Pulses {
                 case.stage = Stage::Suspect;
                 self.counts.missed += 1;
             }
+            let too_long = || match rack_of(log).is_some_and(|it| silent_racks.contains(it)) {
+                true => Silence::Habitual,
+                false => Silence::TooLong,
+            };
             if case.stage == Stage::Suspect
-                && observers().filter(|it| *it.1 == Silence::TooLong).count() >= OBSERVERS_MIN
+                && observers().filter(|it| *it.1 >= too_long()).count() >= OBSERVERS_MIN
             {
                 case.stage = Stage::Overdue(now);
             }
@@ -207,7 +221,7 @@ impl Pulses {
             .copied()
             .unwrap_or_default();
         let own = own.get(now, self.timing.absence_half_life());
-        let patience = self.patience(now).max(own.min(self.timing.failure_timeout));
+        let (patience, own) = (self.patience(now), own.min(self.timing.failure_timeout));
         let case = self.cases.entry(missed.log).or_default();
         case.addr = Some(missed.addr);
         if case.observers.is_empty() || now >= case.last_checked + self.timing.pulse() / 4 {
@@ -228,6 +242,7 @@ impl Pulses {
         let silence = match silence {
             _ if !has_had_time || silence < limit => Silence::Short,
             _ if silence < patience => Silence::Excused,
+            _ if silence < own => Silence::Habitual,
             _ => Silence::TooLong,
         };
         case.observers.insert(missed.observer, silence);

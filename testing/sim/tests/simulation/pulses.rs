@@ -312,6 +312,18 @@ fn a_machine_that_keeps_stalling_gets_more_time_and_no_other_does() {
 }
 
 #[test]
+fn a_machine_that_has_stalled_is_declared_dead_with_the_rest_of_its_rack() {
+    play_with(in_racks(9), |world| {
+        world.freeze(0, MS * 150);
+        world.run_for(SECOND * 7);
+        world.observer.deaths.clear();
+        let rack = [0, 9, 18];
+        rack.iter().for_each(|&id| world.cut_power(id));
+        expect_deaths(world, &rack, 40..90);
+    });
+}
+
+#[test]
 fn a_node_that_answers_the_coordinator_stays_alive() {
     play_with(setup, only_other_nodes_miss_a_pulse);
     play_with(setup, reports_wait_for_a_busy_coordinator);
