@@ -88,8 +88,14 @@ The three changes of the second row were not timed apart. The last ends are thos
 | A change that only says "follow the will" | Other nodes do not know the wills. Not built. |
 | **Deflate it once** | Chosen. It is one call, and also shortens the whole maps after a restart. |
 
+## Short answers, and a later manifest
+
+Among 12 nodes the circle is nearly everyone, and an end of 7,500 segments was proven in 13 ms, against 4 for 740. In one trace, the heirs could answer 20 to 27 ms after the verdict, and got the whole manifest 15 ms later, just as they began on their backlog.
+
+So the circle's answers list only the last two heads and what followed. The proof does use missing files as evidence, but only of segments from its head on. While any answer is short, it is therefore shown nothing older. Whole answers are asked for when the circle widens, and a backup that has not given one within the failure timeout counts as silent.
+The circle now widens 75 ms after the last heir answers, which is half of the replay's pause, or 20 ms after the end was sent if one does not answer. Those 20 ms are the price for an heir whose list is stale.
+
 ## What is left
 
 - **The coordinator's turns are still long:** 70 ms to assign a zone's slots, 90 to publish them, and 20 to 45 for each manifest afterwards. The aim was 5.
-- **Jurors list all their replicas.** Among 12 nodes the circle is nearly everyone, and an end of 7,500 segments was proven in 13 ms, against 4 for 740. A seal could list only the last heads, if the proof then used no missing file as evidence.
 - **Proxies do not ask the heirs,** so their news still takes a time that grows with the cluster: 1.6 ms for each slice in the model.

@@ -244,10 +244,15 @@ impl Backup {
                     self.reads.scrub(&self.catalog, key, DiskClass::Repair);
                 }
             }
-            ToBackup::Seal { log } => {
+            ToBackup::Seal { log, lowest } => {
                 self.seal(now, log);
-                let inventory =
-                    inventory::take(now, log, me, (&self.seals, &self.seats), &mut self.catalog);
+                let inventory = inventory::take(
+                    now,
+                    (log, lowest),
+                    me,
+                    (&self.seals, &self.seats),
+                    &mut self.catalog,
+                );
                 out.send(from, ToCoordinator::Inventory(inventory));
             }
             ToBackup::ReadDigest { log, segment } => (self.reads).serve_digest(
@@ -488,8 +493,13 @@ impl Backup {
             let Some(log) = self.inventories.take_due(now) else {
                 break;
             };
-            let inventory =
-                inventory::take(now, log, me, (&self.seals, &self.seats), &mut self.catalog);
+            let inventory = inventory::take(
+                now,
+                (log, None),
+                me,
+                (&self.seals, &self.seats),
+                &mut self.catalog,
+            );
             if let Some(master) = map.master_of(log).filter(|_| inventory.sealed.is_none()) {
                 out.send(master.profile.peer_addr, ToMaster::Inventory(inventory));
             } else if Mutant::FreeWhenMapLacksLog.is_on() {

@@ -9,7 +9,7 @@ use crate::membership::Membership;
 use crate::seals::Seals;
 use crate::seats::Seats;
 use scatterback_protocol::segment::Inventory;
-use scatterback_protocol::{LogId, Retry, Time};
+use scatterback_protocol::{LogId, Retry, SegmentId, Time};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -88,7 +88,7 @@ impl Inventories {
 /// Lists what the catalog has of one log, under a new stamp.
 pub fn take(
     now: Time,
-    log: LogId,
+    (log, lowest): (LogId, Option<SegmentId>),
     me: Membership,
     (seals, seats): (&Seals, &Seats),
     catalog: &mut Catalog,
@@ -104,7 +104,10 @@ pub fn take(
     // still being made, so only a master, which frees it, hears of it (rule: proof-of-end).
     let files = catalog.of_log(log).map(|(_, it)| it);
     let files = files.filter(|it| !(it.was_never_held() && seals.is_sealed(log)));
-    let replicas = files.filter_map(|it| it.replica());
+    let replicas = files.filter_map(|it| it.replica()).filter(|it| {
+        let id = it.segment.id;
+        Some(id.described().unwrap_or(id)) >= lowest
+    });
     let (replicas, directories) = replicas
         .cloned()
         .partition(|it| it.segment.id.described().is_none());
@@ -121,6 +124,7 @@ pub fn take(
         disk_since: seats.disk_since,
         lacks_notes: Some(seats.lacks_notes),
         process_since: me.process_since(),
+        lowest,
     }
 }
 
@@ -166,11 +170,11 @@ mod tests {
         catalog.set_lease(head(2), at(200));
         let seats = Seats::default();
         assert_eq!(
-            take(at(0), LOG, me, (&seals, &seats), &mut catalog).sealed,
+            take(at(0), (LOG, None), me, (&seals, &seats), &mut catalog).sealed,
             None
         );
         seals.seal(LOG);
-        let inventory = take(at(200), LOG, me, (&seals, &seats), &mut catalog);
+        let inventory = take(at(200), (LOG, None), me, (&seals, &seats), &mut catalog);
         assert_eq!((inventory.sealed, inventory.stamp), (Some(PAUSE), 2));
     }
 }

@@ -483,6 +483,9 @@ pub enum ToBackup {
     Seal {
         #[n(0)]
         log: LogId,
+        /// The inventory may leave out the segments below this one.
+        #[n(1)]
+        lowest: Option<SegmentId>,
     },
     #[n(9)]
     ReadDigest {

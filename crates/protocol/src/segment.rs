@@ -216,6 +216,9 @@ pub struct Inventory {
     /// Its process has run without a break since this incarnation began, and no other has had its name meanwhile.
     #[n(11)]
     pub process_since: Option<LogId>,
+    /// It is a *short* one, as a seal has allowed, and lists nothing below this segment.
+    #[n(16)]
+    pub lowest: Option<SegmentId>,
 }
 
 /// One of a backup's files. It may have several of one segment.

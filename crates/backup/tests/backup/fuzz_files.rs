@@ -557,14 +557,17 @@ impl Rig {
     }
 
     fn inventory(&mut self) -> Option<Replica> {
-        self.ask(ToBackup::Seal { log: LOG })
-            .into_iter()
-            .find_map(|message| match message {
-                Message::Coordinator(ToCoordinator::Inventory(mut inventory)) => {
-                    inventory.replicas.pop()
-                }
-                _ => None,
-            })
+        self.ask(ToBackup::Seal {
+            log: LOG,
+            lowest: None,
+        })
+        .into_iter()
+        .find_map(|message| match message {
+            Message::Coordinator(ToCoordinator::Inventory(mut inventory)) => {
+                inventory.replicas.pop()
+            }
+            _ => None,
+        })
     }
 
     fn wait(&mut self, duration: Duration) {

@@ -93,7 +93,10 @@ impl Rig {
 
     /// The custody that all the heads are reported to have.
     fn custody(&mut self) -> Custody {
-        self.send(ToBackup::Seal { log: LOG });
+        self.send(ToBackup::Seal {
+            log: LOG,
+            lowest: None,
+        });
         let replicas = self.out.messages.drain(..).find_map(|(_, it)| match it {
             Message::Coordinator(ToCoordinator::Inventory(it)) => Some(it.replicas),
             _ => None,
@@ -364,7 +367,10 @@ fn a_process_that_was_replaced_does_not_vouch_for_its_name() {
             );
         }
         (rig.backup).admit(rig.now, ClusterId(5), NodeId(1), LogId(20));
-        rig.send(ToBackup::Seal { log: LOG });
+        rig.send(ToBackup::Seal {
+            log: LOG,
+            lowest: None,
+        });
         let found = rig.out.messages.iter().find_map(|(_, it)| match it {
             Message::Coordinator(ToCoordinator::Inventory(it)) => Some(it.process_since),
             _ => None,

@@ -40,6 +40,7 @@ pub struct Record {
     pub synopsis: Option<Synopsis>,
     /// The jury before that, whose head is the end if the newest was never opened.
     earlier_jurors: Vec<NodeId>,
+    earlier_head: Option<SegmentId>,
     /// The version of the map that the will agrees with.
     covers: Option<u64>,
     /// No better heirs were found, and none are sought until then.
@@ -62,6 +63,11 @@ struct Survey {
 }
 
 impl Record {
+    /// The log is unlikely to end before this head.
+    pub fn lowest_end(&self) -> SegmentId {
+        self.earlier_head.unwrap_or(self.head)
+    }
+
     /// The nodes that the log's recovery needs before keys can answer, unless that may be any node.
     /// Heirs are among them to show that they are alive, which those that `are_called` are doing already.
     pub fn circle(
@@ -111,6 +117,7 @@ impl Wills {
         }
         let record = self.records.entry(ward.log).or_default();
         if standing.head > record.head {
+            record.earlier_head = Some(record.head).filter(|_| !record.jurors.is_empty());
             (record.head, record.synopsis) = (standing.head, standing.synopsis.clone());
             record.earlier_jurors = std::mem::replace(&mut record.jurors, standing.jurors.clone());
         }

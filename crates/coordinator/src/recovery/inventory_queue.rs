@@ -88,6 +88,7 @@ mod tests {
             disk_since: None,
             lacks_notes: None,
             process_since: None,
+            lowest: None,
             directories: Vec::new(),
             replicas: Vec::new(),
         }

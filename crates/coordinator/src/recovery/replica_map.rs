@@ -3,6 +3,9 @@
 //! The proof of its end needs only its last head's jurors, and standing heirs need only that end. So a log with a will is
 //! first sealed only in that *circle*, which then widens in slices. A proof never rests on who has not answered, so
 //! this is no different from the others being slow (rule: proof-of-end).
+//!
+//! The circle's answers are *short*: they list only the last heads. Until whole ones have replaced them all, a proof sees
+//! nothing older, so it cannot take what they leave out for something that their backups lack.
 
 use crate::Turn;
 use crate::publisher::SLICE;
@@ -32,10 +35,14 @@ pub struct ReplicaMap {
     began: Time,
     /// None once all backups are asked.
     circle: Option<Circle>,
+    /// The backups whose answers are short, and the lowest segment that each lists.
+    short: BTreeMap<NodeId, SegmentId>,
 }
 
 struct Circle {
     first: BTreeSet<NodeId>,
+    /// Until it widens, its answers may begin here.
+    lowest: Option<SegmentId>,
     /// All nodes below this one are asked too.
     widened_to: NodeId,
 }
@@ -91,7 +98,11 @@ impl Answer {
 }
 
 impl ReplicaMap {
-    pub fn new(log: LogId, began: Time, first: Option<BTreeSet<NodeId>>) -> ReplicaMap {
+    pub fn new(
+        log: LogId,
+        began: Time,
+        first: Option<(BTreeSet<NodeId>, Option<SegmentId>)>,
+    ) -> ReplicaMap {
         ReplicaMap {
             log,
             answers: BTreeMap::new(),
@@ -99,8 +110,10 @@ impl ReplicaMap {
             unanswered: BTreeMap::new(),
             revision: 0,
             began,
-            circle: first.map(|first| Circle {
+            short: BTreeMap::new(),
+            circle: first.map(|(first, lowest)| Circle {
                 first,
+                lowest,
                 widened_to: NodeId(0),
             }),
         }
@@ -130,6 +143,10 @@ impl ReplicaMap {
         let Some(circle) = &mut self.circle else {
             return;
         };
+        // Those that still owe a short answer are asked anew too.
+        if circle.lowest.take().is_some() {
+            self.unanswered.clear();
+        }
         let mut later = view.state.map.members.range(circle.widened_to..);
         match later.nth(SLICE) {
             Some((&node, _)) => circle.widened_to = node,
@@ -194,10 +211,31 @@ impl ReplicaMap {
         self.answers.contains_key(&node)
     }
 
-    /// All that is listed, the highest segment first.
+    pub fn has_whole_answer(&self, node: NodeId) -> bool {
+        self.has_answered(node) && !self.short.contains_key(&node)
+    }
+
+    /// Returns whether there were any. Their backups then count as silent.
+    pub fn drop_short_answers(&mut self) -> bool {
+        let short = std::mem::take(&mut self.short);
+        short.keys().for_each(|&node| self.remove(node));
+        !short.is_empty()
+    }
+
+    fn lowest_asked(&self) -> Option<SegmentId> {
+        self.circle.as_ref()?.lowest
+    }
+
+    fn is_answer_enough(&self, node: NodeId) -> bool {
+        self.has_answered(node) && self.short.get(&node).copied() <= self.lowest_asked()
+    }
+
+    /// What is listed of the segments that no answer leaves out, the highest first.
     pub fn replicas(&self) -> impl Iterator<Item = (&Answer, &Replica)> {
         let before = |&id: &SegmentId| Some(self.index.range(..(id, NodeId(0))).next_back()?.0);
         let ids = std::iter::successors(self.index.last().map(|it| it.0), before);
+        let lowest = self.short.values().max().copied();
+        let ids = ids.take_while(move |&it| Some(it) >= lowest);
         ids.flat_map(|id| self.replicas_of(id))
     }
 
@@ -256,7 +294,9 @@ impl ReplicaMap {
             answer.is_disk_failed = is_disk_failed;
         }
         let asked: Vec<&Member> = match &self.circle {
-            Some(Circle { first, widened_to }) => {
+            Some(Circle {
+                first, widened_to, ..
+            }) => {
                 let first = first
                     .range(widened_to..)
                     .filter_map(|it| map.members.get(it));
@@ -266,7 +306,7 @@ impl ReplicaMap {
             }
             None => map.members.values().collect(),
         };
-        let unanswered = (asked.into_iter()).filter(|it| it.up && !self.has_answered(it.id));
+        let unanswered = (asked.into_iter()).filter(|it| it.up && !self.is_answer_enough(it.id));
         let ask = |member: &Member| {
             (
                 member.log,
@@ -284,13 +324,14 @@ impl ReplicaMap {
     pub fn ask_again(&mut self, turn: &mut Turn) {
         let timing = turn.config.timing;
         let pause = (turn.now - self.began).clamp(timing.retry(), timing.heartbeat());
+        let (log, lowest) = (self.log, self.lowest_asked());
         for (addr, at) in self
             .unanswered
             .values_mut()
             .filter(|(_, at)| turn.now >= *at)
         {
             *at = turn.now + pause;
-            turn.out.send(*addr, ToBackup::Seal { log: self.log });
+            turn.out.send(*addr, ToBackup::Seal { log, lowest });
         }
     }
 
@@ -307,6 +348,7 @@ impl ReplicaMap {
             disk_since,
             lacks_notes,
             process_since,
+            lowest,
             ..
         } = inventory;
         let (Some(member), Some(lease_left)) =
@@ -318,11 +360,14 @@ impl ReplicaMap {
             .answers
             .get(&node)
             .is_some_and(|answer| answer.stamp >= stamp)
+            || lowest > self.lowest_asked()
+            || lowest.is_some() && self.has_whole_answer(node)
         {
             return false;
         }
         self.remove(node);
         self.unanswered.remove(&incarnation);
+        self.short.extend(lowest.map(|it| (node, it)));
         replicas.sort_by_key(|replica| replica.segment.id);
         (self.index).extend(replicas.iter().map(|it| (it.segment.id, node)));
         let lease_until = turn.now.back_by(since_lease)
@@ -368,6 +413,7 @@ impl ReplicaMap {
     }
 
     fn remove(&mut self, node: NodeId) {
+        self.short.remove(&node);
         for replica in self
             .answers
             .remove(&node)
@@ -377,5 +423,65 @@ impl ReplicaMap {
             self.index.remove(&(replica.segment.id, node));
             self.revision += 1;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{self, Driver, healthy};
+
+    /// It has segment 3, and segment 8 if it is short.
+    fn inventory(node: u32, stamp: u64, lowest: Option<SegmentId>) -> Inventory {
+        let replica = Replica {
+            segment: SegmentInfo {
+                id: lowest.unwrap_or(SegmentId(3)),
+                ..SegmentInfo::default()
+            },
+            state: ReplicaState::Closed,
+            has_digest: true,
+            is_replacement: false,
+            is_made_as_copy: false,
+        };
+        Inventory {
+            log: LogId(1),
+            backup: NodeId(node),
+            incarnation: LogId(node.into()),
+            stamp,
+            sealed: Some(Duration::ZERO),
+            since_lease: Duration::ZERO,
+            seats: Vec::new(),
+            disk_since: None,
+            lacks_notes: None,
+            process_since: None,
+            lowest,
+            directories: Vec::new(),
+            replicas: vec![replica],
+        }
+    }
+
+    #[test]
+    fn no_proof_sees_a_segment_that_some_answer_leaves_out() {
+        let (mut store, mut driver) = (testing::store(4), Driver::new());
+        testing::kill(&mut store, 1);
+        testing::commit(&mut store);
+        let detector = driver.detector(&store, healthy);
+        let (view, lowest) = (View::new(&store, &detector), Some(SegmentId(8)));
+        let circle = ([2, 3, 4].map(NodeId).into(), lowest);
+        let mut map = ReplicaMap::new(LogId(1), driver.now, Some(circle));
+        let seen = |map: &ReplicaMap| Vec::from_iter(map.replicas().map(|it| it.1.segment.id.0));
+        map.follow_map(view, &mut driver.turn());
+        for (node, lowest) in [(2, lowest), (3, lowest), (4, None)] {
+            assert!(map.take(inventory(node, 1, lowest), view, &driver.turn()));
+        }
+        assert!(!map.take(inventory(4, 2, lowest), view, &driver.turn()));
+        assert_eq!((seen(&map), map.unanswered_count()), (vec![8, 8], 0));
+
+        map.widen(view, &mut driver.turn());
+        assert!(map.take(inventory(2, 2, None), view, &driver.turn()));
+        assert_eq!((seen(&map), map.unanswered_count()), (vec![8], 1));
+        assert!(map.drop_short_answers());
+        assert_eq!(seen(&map), [3, 3]);
+        assert!(!map.has_answered(NodeId(3)));
     }
 }

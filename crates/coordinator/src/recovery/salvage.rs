@@ -87,6 +87,7 @@ mod tests {
             disk_since: None,
             lacks_notes: None,
             process_since: None,
+            lowest: None,
             directories: Vec::new(),
             replicas: held.iter().chain(&[(5, 50)]).map(replica).collect(),
         };

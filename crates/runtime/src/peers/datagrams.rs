@@ -280,7 +280,15 @@ mod tests {
     #[test]
     fn no_other_kind_of_message_is_taken() {
         let (mut one, mut other) = (socket(None, None), socket(None, None));
-        one.send(other.addr, CLUSTER, ToBackup::Seal { log: LogId(1) }.into());
+        one.send(
+            other.addr,
+            CLUSTER,
+            ToBackup::Seal {
+                log: LogId(1),
+                lowest: None,
+            }
+            .into(),
+        );
         assert_eq!(senders(&mut other), []);
     }
 

@@ -307,7 +307,11 @@ mod tests {
     fn a_stream_may_be_cut_anywhere() {
         let messages = [
             chunk(0),
-            ToBackup::Seal { log: LogId(4) }.into(),
+            ToBackup::Seal {
+                log: LogId(4),
+                lowest: None,
+            }
+            .into(),
             chunk(70_000),
             chunk(1),
         ];
@@ -341,7 +345,14 @@ mod tests {
         let unknown_variant = frame(b"\x82\x02\x81\x82\x18\xc8\x81\x04");
         let unknown_field = frame(b"\x82\x02\x81\x82\x08\x82\x04\x63new");
         let items = decode(&[stream(&[]), unknown_variant, unknown_field].concat(), 1).unwrap();
-        let seal = Item::Message(ClusterId(9), ToBackup::Seal { log: LogId(4) }.into());
+        let seal = Item::Message(
+            ClusterId(9),
+            ToBackup::Seal {
+                log: LogId(4),
+                lowest: None,
+            }
+            .into(),
+        );
         assert_eq!(items[1..], [Item::Unknown, seal]);
     }
 
@@ -400,7 +411,15 @@ mod tests {
 
     #[test]
     fn fuzz_damaged_streams() {
-        let good = stream(&[chunk(40), ToBackup::Seal { log: LogId(4) }.into(), chunk(0)]);
+        let good = stream(&[
+            chunk(40),
+            ToBackup::Seal {
+                log: LogId(4),
+                lowest: None,
+            }
+            .into(),
+            chunk(0),
+        ]);
         bolero::check!()
             .with_type::<(Vec<(u8, u8)>, Vec<u8>, u8)>()
             .for_each(|(changes, suffix, step)| {

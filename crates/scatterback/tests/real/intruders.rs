@@ -94,6 +94,7 @@ fn only_a_member_can_read_a_replica() {
 fn only_a_member_can_seal_a_log() {
     let mut scene = Scene::new();
     let seal = Message::from(ToBackup::Seal {
+        lowest: None,
         log: scene.victim.log,
     });
     scene.assert_all_refused(&scene.backups, &seal);

@@ -138,7 +138,9 @@ impl Backup {
         out: &mut Outbox,
     ) {
         match message {
-            ToBackup::Seal { log } => {
+            ToBackup::Seal { log, lowest } => {
+                let replicas = self.replicas.get(&log).into_iter().flatten();
+                let replicas = replicas.filter(|it| Some(it.segment.id) >= lowest);
                 self.stamp += 1;
                 let inventory = Inventory {
                     log,
@@ -152,7 +154,8 @@ impl Backup {
                     lacks_notes: Some(true),
                     process_since: None,
                     directories: Vec::new(),
-                    replicas: self.replicas.get(&log).cloned().unwrap_or_default(),
+                    replicas: replicas.cloned().collect(),
+                    lowest,
                 };
                 out.send(from, ToCoordinator::Inventory(inventory));
             }

@@ -60,7 +60,7 @@ fn rare_messages() -> Vec<Message> {
         master_is_off: false,
         later_writes: true,
     };
-    let seal = || Box::new(Cargo::Backup(ToBackup::Seal { log }));
+    let seal = || Box::new(Cargo::Backup(ToBackup::Seal { log, lowest: None }));
     let (prefix, incarnation, matches) = (segment, LogId(9), true);
     let function = Function {
         name: "f".into(),

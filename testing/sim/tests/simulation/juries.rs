@@ -40,7 +40,8 @@ fn cut(world: &mut World, master: Id, from: &[Id]) {
 /// For two seconds, the recovery hears nothing from these.
 fn recover_without(world: &mut World, log: LogId, silent: Vec<Id>) {
     world.obstruct(Fate::Lost, SECOND * 2, move |it| {
-        it.message == Backup(ToBackup::Seal { log }) && silent.contains(&it.to)
+        matches!(it.message, Backup(ToBackup::Seal { log: of, .. }) if of == log)
+            && silent.contains(&it.to)
     });
     world.run_for(SECOND * 3);
 }

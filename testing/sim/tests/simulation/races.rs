@@ -96,7 +96,8 @@ pub fn is_data(packet: &Packet) -> bool {
 fn limit_seal(world: &mut World, dead: LogId, to: &[Id]) {
     let to = to.to_vec();
     world.obstruct(Fate::Lost, FOREVER, move |packet| {
-        packet.message == Backup(ToBackup::Seal { log: dead }) && !to.contains(&packet.to)
+        matches!(packet.message, Backup(ToBackup::Seal { log, .. }) if log == dead)
+            && !to.contains(&packet.to)
     });
 }
 

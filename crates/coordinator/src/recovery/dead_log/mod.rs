@@ -100,11 +100,13 @@ impl Recovery {
         // Without a circle, the digest is needed at once in any case.
         let synopsis = (will.filter(|_| circle.is_some()))
             .and_then(|it| Some((it.head, it.synopsis.clone()?)));
+        // The end before a head that takes no writes may be far back.
+        let lowest = (will.map(WillRecord::lowest_end)).filter(|_| record.read_only.is_none());
         let mut recovery = Recovery {
             is_lent: load_time.is_some() && dependents.iter().all(|it| it.log != log),
             log,
             declared: turn.now,
-            replica_map: ReplicaMap::new(log, turn.now, circle),
+            replica_map: ReplicaMap::new(log, turn.now, circle.map(|it| (it, lowest))),
             has_will: will.is_some_and(|it| !it.will.shares.is_empty()),
             is_guessing_sizes: false,
             has_news: true,
@@ -190,7 +192,8 @@ impl Recovery {
     }
 
     /// If it is time to ask those, how soon, the lowest first. While new owners have what they need, it waits until
-    /// the nodes have the map that leads clients to them.
+    /// the nodes have the map that leads clients to them, and the requests that have piled up are answered. An heir that
+    /// does not answer soon after it was sent the end needs the manifest.
     pub fn need_of_all(
         &self,
         (is_map_out, has_answers_queued): (bool, bool),
@@ -203,13 +206,20 @@ impl Recovery {
                 || age >= timing.renewal() && !has_answers_queued
         };
         let progress = self.recovery_masters.progress();
+        let has_passed = |step: Option<Duration>, time| step.is_none_or(|it| age >= it + time);
         let is_due = || match self.phase {
-            Phase::Recorded { .. } if progress >= Some(Progress::Answering) => is_map_out,
+            Phase::Recorded { .. } if progress >= Some(Progress::Answering) => {
+                is_map_out && has_passed(self.report.answering, timing.replay_pause() / 2)
+            }
             Phase::CopyingEnd if self.copies.is_under_way() => !self.is_hurried(turn),
             Phase::Recording { .. } => !self.is_hurried(turn),
             _ if age >= timing.failure_timeout => true,
             Phase::Proving | Phase::CopyingEnd => has_heard_circle(),
-            Phase::Recorded { .. } => is_map_out && progress.is_some(),
+            Phase::Recorded { .. } => {
+                is_map_out
+                    && progress.is_some()
+                    && has_passed(self.report.proven, timing.round() * 2)
+            }
             _ => false,
         };
         let is_pressed = self.phase.seeks_end() || self.replica_map.is_widening();
@@ -450,6 +460,7 @@ impl Recovery {
         if is_tick {
             self.replica_map.ask_again(turn);
         }
+        self.has_news |= !self.is_early(turn) && self.replica_map.drop_short_answers();
         let record = &view.state.logs[&self.log];
         if record
             .valid_end()
@@ -589,7 +600,7 @@ impl Recovery {
     /// A node whose drain has ended holds nothing, and opens no head.
     fn silent_backups<'a>(&self, view: View<'a>) -> impl Iterator<Item = &'a Member> {
         let members = view.state.map.members.values();
-        members.filter(|it| !it.is_drained && !self.replica_map.has_answered(it.id))
+        members.filter(|it| !it.is_drained && !self.replica_map.has_whole_answer(it.id))
     }
 
     fn check_prefixes(&mut self, record: &LogRecord, turn: &mut Turn) {
