@@ -70,6 +70,10 @@ fn refresh(request: &mut Request) -> u32 {
 }
 
 impl Failovers {
+    pub fn last_map_without_news(&self, told: u32) -> Option<u64> {
+        self.map_version.filter(|_| self.id == told)
+    }
+
     fn compare_with(&mut self, map: &ClusterMap) {
         let (mut owners, mut heir, mut id) = (Vec::new(), self.heir, self.id);
         for assignment in map.assignments() {

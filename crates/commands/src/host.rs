@@ -92,8 +92,8 @@ pub trait Host {
         false
     }
 
-    /// A request for this slot has been run.
-    fn count_request(&mut self, _slot: Slot) {}
+    /// So many requests for this slot have been run.
+    fn count_requests(&mut self, _slot: Slot, _count: u32) {}
 
     /// A request waits for this key of a slot that is being restored. Fails if the key cannot be had.
     fn fetch(&mut self, _slot: Slot, _key: &[u8]) -> Result<Fetch, &str> {

@@ -17,6 +17,7 @@
 //! | `shared` | the configuration, and what commands share among connections |
 //! | `written`, `forgotten`, `departed` | keeping the writes of a client that has gone from replacing later ones |
 //! | `request` | running one request on a `View` of the `keyspace` crate |
+//! | `side` | running a plain read on a side port |
 //! | `gate` | the check before every append |
 //! | `jobs` | requests that take too long for the serving thread |
 //! | `commit` | writes that are too many for one record |
@@ -51,6 +52,7 @@ pub mod request;
 mod script_cache;
 pub mod session;
 pub mod shared;
+pub mod side;
 pub mod sizes;
 pub mod snapshots;
 mod stats;
@@ -70,6 +72,6 @@ pub use host::{Access, Conditions, Host, Writes};
 pub use scatterback_datatypes::arguments;
 pub use scatterback_protocol::trade::UNREPEATABLE;
 pub use scatterback_spec::{Command, PasswordHash, Role, User, guesses};
-pub use scatterback_workers::Lendable;
+pub use scatterback_workers::{Lendable, Reader};
 pub use shared::Config;
 pub use timer::TimeLimit;

@@ -220,7 +220,7 @@ impl<'a> Request<'a> {
         // Only now, or a write that is held and tried again every millisecond would make its slot
         // look hot.
         if let Some(slot) = slot {
-            self.host.count_request(slot);
+            self.host.count_requests(slot, 1);
         }
         Ok(result)
     }

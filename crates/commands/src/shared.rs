@@ -125,6 +125,16 @@ impl Shared {
         }
     }
 
+    /// Whether another sender may have its reads witnessed (rule: witnesses-vouch).
+    pub fn may_consent(&mut self, now: Time) -> bool {
+        self.feature_level >= Some(FeatureLevel::SHORT_PATHS) && self.consents.has_room(now)
+    }
+
+    /// The version of the last map that was searched for failovers, unless that showed a later one than this.
+    pub fn last_map_without_news(&self, told: u32) -> Option<u64> {
+        self.failovers.last_map_without_news(told)
+    }
+
     /// The log has dropped its records after this one (rule: stranded-writes-are-dropped).
     pub fn drop_unsaved(&mut self, saved: Seq) {
         self.pubsub.drop_unsaved_from(saved.next());

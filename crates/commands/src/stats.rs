@@ -58,6 +58,18 @@ impl Stats {
         }
     }
 
+    pub fn add_answered(&mut self, answered: &scatterback_protocol::side::Answered) {
+        self.hits += answered.hits;
+        self.misses += answered.misses;
+        self.input_bytes += answered.input_bytes;
+        self.output_bytes += answered.output_bytes;
+        for run in &answered.runs {
+            let stats = self.at(run.command);
+            stats.calls += u64::from(run.requests);
+            stats.work += run.work as u64;
+        }
+    }
+
     /// A command was refused, and had no effect.
     pub fn count_rejected(&mut self, command: &Command) {
         self.of(command).rejected += 1;
@@ -109,10 +121,14 @@ impl Stats {
 
     #[inline]
     fn of(&mut self, command: &Command) -> &mut CommandStats {
-        if self.commands.len() <= command.number {
-            self.commands
-                .resize(command.number + 1, CommandStats::default());
+        self.at(command.number)
+    }
+
+    #[inline]
+    fn at(&mut self, number: usize) -> &mut CommandStats {
+        if self.commands.len() <= number {
+            self.commands.resize(number + 1, CommandStats::default());
         }
-        &mut self.commands[command.number]
+        &mut self.commands[number]
     }
 }

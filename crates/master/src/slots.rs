@@ -2,12 +2,11 @@
 
 use crate::Turn;
 use crate::migrating::Outgoing;
-use crate::slot_set::SlotSet;
 use crate::takeover::Takeovers;
 use scatterback_log::{Log, SlotState};
 use scatterback_probes::Mutant;
 use scatterback_protocol::map::ClusterMap;
-use scatterback_protocol::{AssignmentId, LogId, Slot, SlotRange};
+use scatterback_protocol::{AssignmentId, LogId, Slot, SlotRange, SlotSet};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
@@ -34,12 +33,16 @@ impl Slots {
         self.open.extend(Some(slots));
     }
 
+    pub fn all_open(&self) -> &SlotSet {
+        &self.open
+    }
+
     pub fn open_count(&self) -> usize {
-        self.open.len()
+        self.open.count()
     }
 
     pub fn kept_count(&self) -> usize {
-        self.kept.len() - self.dormant_count
+        self.kept.count() - self.dormant_count
     }
 
     pub fn has_dormant(&self) -> bool {

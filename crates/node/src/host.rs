@@ -173,8 +173,8 @@ impl Host for NodeHost<'_> {
         self.expiry.reach_watermark(wall_ms, self.map)
     }
 
-    fn count_request(&mut self, slot: Slot) {
-        self.traffic.count(slot);
+    fn count_requests(&mut self, slot: Slot, count: u32) {
+        self.traffic.count(slot, count);
     }
 
     fn fetch(&mut self, slot: Slot, key: &[u8]) -> Result<Fetch, &str> {

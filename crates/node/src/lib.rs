@@ -30,6 +30,7 @@ mod joining;
 mod leaving;
 mod neighbours;
 mod node;
+mod notice;
 mod offer;
 mod report;
 mod steady_time;

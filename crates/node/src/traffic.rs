@@ -32,9 +32,9 @@ impl Traffic {
         }
     }
 
-    pub fn count(&mut self, slot: Slot) {
-        self.counts[slot.index()] += 1;
-        self.counted += 1;
+    pub fn count(&mut self, slot: Slot, requests: u32) {
+        self.counts[slot.index()] += requests;
+        self.counted += u64::from(requests);
     }
 
     pub fn rate_of(&self, slot: Slot) -> u32 {

@@ -1,6 +1,9 @@
 //! All of a node's client connections, and the loop that serves them.
 
+mod lending;
 mod messages;
+
+pub use lending::Lending;
 
 use crate::connection::{Connection, Context, Step};
 use crate::connections::{Connections, Visible};
@@ -68,6 +71,7 @@ pub struct Clients {
     sweeper: Sweeper,
     latencies: Latencies,
     overtaken: Overtaken,
+    lending: Lending,
     lookahead_parser: Parser,
     /// What all requests have been charged.
     work: u64,
@@ -123,6 +127,7 @@ impl Clients {
             sweeper: Sweeper::default(),
             latencies: Latencies::default(),
             overtaken: Overtaken::default(),
+            lending: Lending::default(),
             lookahead_parser: Parser::default(),
             work: 0,
             arena: Bump::new(),
@@ -192,6 +197,7 @@ impl Clients {
         wake = wake.min(self.shared.waiters.next_due());
         wake = wake.min(self.sweeper.next_turn(host.log()).max(clock.now));
         self.deliver_messages();
+        (self.lending).end_turn(clock, &mut self.shared, &mut self.latencies, host);
         let log = host.log();
         self.latencies.end_turn(clock.now, |seq| log.is_saved(seq));
         if self.arena.allocated_bytes() > ARENA_SPARE_BYTES {
@@ -219,6 +225,11 @@ impl Clients {
     /// Ends the node's turn, for the jobs that borrow from the port.
     pub fn lend(&mut self) {
         jobs::lend(&mut self.shared);
+    }
+
+    /// What it knows of its side ports.
+    pub fn lending(&mut self) -> &mut Lending {
+        &mut self.lending
     }
 
     /// It speaks for the requests that change the cluster's functions.
@@ -768,6 +779,7 @@ impl ClientPort for Clients {
         let Some(mut connection) = self.connections.close(client) else {
             return;
         };
+        assert!(!connection.door.is_lent, "it is taken back first");
         connection.session.unregister(&mut self.shared);
         self.scheduler.forget(client);
         self.shared.departed.leave(client);
@@ -804,5 +816,9 @@ impl ClientPort for Clients {
         self.connections
             .get(client)
             .is_some_and(Connection::is_finished)
+    }
+
+    fn lender(&mut self) -> Option<&mut dyn scatterback_protocol::side::Lender> {
+        Some(self)
     }
 }

@@ -440,7 +440,18 @@ impl Connection {
         if !self.input.has_room() {
             (read.backlog_bytes, read.is_drained) = (read.backlog_bytes.max(FULL_BYTES), false);
         }
-        self.door.visitor.note_read(read);
+        self.door.note_read(read);
+    }
+
+    pub fn has_refusals(&self) -> bool {
+        self.refusals.is_some()
+    }
+
+    /// A side port has given it back, and has not sent these replies.
+    pub fn take_back(&mut self, unsent: &[u8]) {
+        self.door.is_lent = false;
+        self.output.put_back(unsent);
+        (self.refusals.iter_mut()).for_each(|it| it.output_end += unsent.len());
     }
 
     /// Returns whether a late request need wait no longer. The requests of a client that has hung up are still run,

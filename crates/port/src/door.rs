@@ -2,9 +2,10 @@
 //! (rule: no-late-writes).
 
 use scatterback_protocol::Time;
-use scatterback_protocol::door::{Prospect, Sighting, Socket, Verdict, Visitor};
-use scatterback_protocol::stamp::Stamp;
+use scatterback_protocol::door::{Prospect, Read, Sighting, Socket, Verdict, Visitor};
+use scatterback_protocol::stamp::{GRACE, Stamp};
 use std::collections::VecDeque;
+use std::num::NonZeroU64;
 
 /// Beyond so many reads that wait to be run, some share the date of the next.
 const EARLIER_MAX: usize = 256;
@@ -26,6 +27,10 @@ pub struct Door {
     pub must_not_read_on: bool,
     /// By the last read or look, more has arrived than has been read.
     pub is_backed_up: bool,
+    /// A side port has its socket.
+    pub is_lent: bool,
+    /// When it was last read or lent, if no read has been made here since.
+    relayed_at: Option<NonZeroU64>,
 }
 
 /// How the front request has fared.
@@ -42,6 +47,17 @@ enum Front {
 }
 
 impl Door {
+    /// The driver has left no input in its socket for long, until then.
+    pub fn lend(&mut self, polled_at: Time) {
+        (self.is_lent, self.relayed_at) = (true, NonZeroU64::new(polled_at.0.max(1)));
+    }
+
+    #[inline]
+    pub fn note_read(&mut self, read: Read) {
+        self.relayed_at = NonZeroU64::new(read.ended.0.max(1)).filter(|_| self.is_lent);
+        self.visitor.note_read(read);
+    }
+
     /// Another read comes while the input up to this offset has yet to run.
     pub fn keep_date(&mut self, end: usize) {
         let earlier = self.earlier.get_or_insert_default();
@@ -53,7 +69,11 @@ impl Door {
     /// `polled_at`.
     #[inline]
     pub fn stamp(&mut self, writer: u64, end: usize, (polled_at, now): (Time, Time)) -> Stamp {
-        self.visitor.note_poll(polled_at);
+        // A side port may have stopped reading since, so that a close is stuck behind the input.
+        let read_until = self
+            .relayed_at
+            .map_or(Time::NEVER, |it| Time(it.get()) + GRACE);
+        self.visitor.note_poll(polled_at.min(read_until));
         let dates = self.visitor.settle_last();
         self.earlier.take_if(|earlier| {
             while earlier.pop_front_if(|it| it.0 < end).is_some() {}

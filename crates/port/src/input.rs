@@ -298,6 +298,11 @@ impl Input {
         self.len() == 0
     }
 
+    /// Whether the next byte begins a request. What it has read of an oversized one is gone.
+    pub fn is_between_requests(&self) -> bool {
+        self.is_empty() && !self.parser.is_oversized()
+    }
+
     fn dry_run_end(&self) -> usize {
         (self.held.as_ref()).map_or(self.offset, |it| it.dry_run_end.max(self.offset))
     }
@@ -346,7 +351,7 @@ fn scout_request(
 }
 
 /// The item that one of the commonest commands on hashes, sets and sorted sets names.
-fn wanted_item(words: Words<&[u8]>) -> Option<Wanted<'_>> {
+pub fn wanted_item(words: Words<&[u8]>) -> Option<Wanted<'_>> {
     let [Some(command), Some(key), Some(second), Some(last)] = words else {
         return None;
     };

@@ -80,14 +80,16 @@ impl Latencies {
             return;
         }
         let now = Stopwatch::now().map_or(began, |reading| Time(0) + reading);
-        for run in self.answered.drain(..) {
-            let (command, took) = (
-                self.commands.entry(run.command).or_default(),
-                now - run.since,
-            );
-            command.histogram.record(took, run.requests.into());
-            command.total += took * run.requests;
+        while let Some(run) = self.answered.pop() {
+            self.record(run.command, now - run.since, run.requests);
         }
+    }
+
+    /// So many requests, of the command with that number, took that long.
+    pub fn record(&mut self, command: usize, took: Duration, requests: u32) {
+        let command = self.commands.entry(command).or_default();
+        command.histogram.record(took, requests.into());
+        command.total += took * requests;
     }
 
     /// The log is dead, so the replies that wait for it will never be sent.

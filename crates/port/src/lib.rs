@@ -7,6 +7,7 @@
 //! |---|---|
 //! | `clients` | the loop that serves all connections: start here |
 //! | `clients/messages` | published messages, and the replies that wait for them |
+//! | `side`, `clients/lending` | side ports, which answer reads on other threads, and lending them connections |
 //! | `connections`, `ended` | the table of open ones, and tidying up after closed ones |
 //! | `scheduler`, `line`, `queue` | whose turn it is |
 //! | `connection`, `hold` | one of them, and how long its request may be held |
@@ -31,6 +32,7 @@ mod queue;
 mod retries;
 mod scheduler;
 mod scouting;
+mod side;
 
-pub use clients::{ClientStats, Clients};
+pub use clients::{ClientStats, Clients, Lending};
 pub use latency::{CommandLatency, Latencies};

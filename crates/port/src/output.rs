@@ -167,6 +167,15 @@ impl Output {
         }
     }
 
+    /// Puts replies ahead of all that are unsent, which so move along the stream.
+    pub fn put_back(&mut self, bytes: &[u8]) {
+        (self.reply.bytes).splice(self.sent..self.sent, bytes.iter().copied());
+        let gates = self.gates.iter_mut().map(|it| &mut it.offset);
+        let undelivered = self.undelivered.iter_mut().flat_map(|it| &mut it.0);
+        let offsets = (gates.chain(undelivered.map(|it| &mut it.0))).chain(self.end.as_deref_mut());
+        offsets.for_each(|it| *it += bytes.len());
+    }
+
     /// Where in the whole stream the sent replies end, and where all of them do.
     pub fn ends(&self) -> (usize, usize) {
         (

@@ -157,4 +157,9 @@ pub trait ClientPort {
 
     /// The driver is to send what output it can, and close the connection.
     fn is_finished(&self, client: ClientId) -> bool;
+
+    /// None if it can have no [side ports](crate::side).
+    fn lender(&mut self) -> Option<&mut dyn crate::side::Lender> {
+        None
+    }
 }

@@ -2,6 +2,8 @@
 
 use crate::clock;
 use scatterback_protocol::Time;
+use scatterback_protocol::door::Read;
+use scatterback_protocol::side::Relayed;
 use std::collections::VecDeque;
 use std::io;
 use std::mem::MaybeUninit;
@@ -18,7 +20,7 @@ const LEADS_MAX: usize = 8192;
 
 /// A time by this machine's wall clock, in nanoseconds. It is zero if the kernel has told none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Arrival(u64);
+pub struct Arrival(pub(crate) u64);
 
 /// Puts the kernel's dates on the process's own clock, while the wall clock is stepped or slewed.
 #[derive(Default)]
@@ -51,6 +53,13 @@ impl Almanac {
     pub fn date(&mut self, arrival: Arrival, after: Time, now: Time) -> Option<Time> {
         self.follow(now);
         (arrival != Arrival::default()).then(|| self.translate(arrival, after, now))?
+    }
+
+    /// A read with its date, whichever thread has made it.
+    #[inline]
+    pub(crate) fn dated(&mut self, Relayed { read, arrival }: Relayed, now: Time) -> Read {
+        let arrived = self.date(Arrival(arrival), read.idle_at, now);
+        Read { arrived, ..read }
     }
 
     fn note(&mut self, ns: u64, now: Time) {

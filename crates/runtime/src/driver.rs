@@ -1,6 +1,6 @@
 //! The event loop of the serving thread, and of the replication thread if there is one.
 
-use crate::clients::Clients;
+use crate::clients::{Clients, PortThreads, Ports, Setting};
 use crate::cores::{Cores, Spinning};
 use crate::crowding::Yielding;
 use crate::disk::{DataDir, Disk};
@@ -11,7 +11,6 @@ use crate::notes::Notes;
 use crate::peers::Peers;
 use crate::peers::datagrams::Datagrams;
 use crate::pulse::PulseThread;
-use crate::send_thread::SendThread;
 use crate::spin::{Cause, Spin};
 use crate::stalls::Stalls;
 use crate::tls::{Acceptor, PeerTls};
@@ -27,7 +26,6 @@ use scatterback_protocol::{Addr, Time, Timing};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use std::io::{self, ErrorKind, Read};
 use std::os::unix::net::UnixStream;
-use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, channel};
 use std::time::Duration;
@@ -50,7 +48,6 @@ pub struct Driver<M> {
     is_spinning: bool,
     /// The weightiest of that wait's events. A peer's datagram passes for an answer until it is read.
     woken_by: Cause,
-    send_thread: Rc<SendThread>,
     scratch: Box<[u8]>,
     network: Network,
     datagrams: Option<Datagrams>,
@@ -129,7 +126,7 @@ impl ReplicationThread {
         let (bridge, (made, is_made)) = (self.0.clone(), channel());
         let work = move || {
             let network = Network::Answering(bridge.clone());
-            match Driver::with_network(machine, timing, |_, _, _| Ok(network)).map(equip) {
+            match Driver::with_network(machine, timing, |_, _| Ok(network)).map(equip) {
                 Err(error) => drop(made.send(Err(error))),
                 Ok(driver) => {
                     drop(made.send(Ok(())));
@@ -147,19 +144,26 @@ impl ReplicationThread {
 impl<M: Machine> Driver<M> {
     /// Listens for peers on `listen`. They know this process as `addr`.
     pub fn new(machine: M, listen: Addr, addr: Addr, timing: Timing) -> Result<Self, Error> {
-        Driver::with_network(machine, timing, |registry, send_thread, _| {
+        Driver::with_network(machine, timing, |registry, _| {
             let files_max = sys::raise_file_limit();
             sys::keep_freed_memory();
             sys::merge_freed_memory_at_once();
             let listener = Listener::bind(listen, registry, Source::PeerListener.into())?;
-            let peers = Peers::new(listener, send_thread, listen.ip(), addr, timing, files_max);
+            let peers = Peers::new(
+                listener,
+                registry.try_clone()?,
+                listen.ip(),
+                addr,
+                timing,
+                files_max,
+            );
             Ok(Network::Own(peers))
         })
     }
 
     /// For the serving half of a node, which reaches its peers through that thread.
     pub fn beside(machine: M, thread: ReplicationThread, timing: Timing) -> Result<Self, Error> {
-        Driver::with_network(machine, timing, |_, _, waker| {
+        Driver::with_network(machine, timing, |_, waker| {
             Ok(Network::serving(thread.0, waker, timing))
         })
     }
@@ -167,13 +171,12 @@ impl<M: Machine> Driver<M> {
     fn with_network(
         machine: M,
         timing: Timing,
-        make: impl FnOnce(&Registry, Rc<SendThread>, Arc<Waker>) -> Result<Network, Error>,
+        make: impl FnOnce(&Registry, Arc<Waker>) -> Result<Network, Error>,
     ) -> Result<Self, Error> {
         let poll = Poll::new()?;
-        let send_thread = SendThread::new(poll.registry().try_clone()?);
         let (sender, finished) = channel();
         let waker = Arc::new(Waker::new(poll.registry(), Source::Worker.into())?);
-        let network = make(poll.registry(), send_thread.clone(), waker.clone())?;
+        let network = make(poll.registry(), waker.clone())?;
         Ok(Driver {
             machine,
             timing,
@@ -184,7 +187,6 @@ impl<M: Machine> Driver<M> {
             yielding: None,
             is_spinning: false,
             woken_by: Cause::Answer,
-            send_thread,
             scratch: vec![0; SCRATCH_BYTES].into(),
             network,
             datagrams: None,
@@ -207,10 +209,33 @@ impl<M: Machine> Driver<M> {
     pub fn with_clients(mut self, listen: Addr, port: PortOf<M>) -> Result<Self, Error> {
         let listener = Listener::bind(listen, self.poll.registry(), Source::ClientListener.into())?;
         self.clients = Some((
-            Clients::new(listener, self.send_thread.clone(), sys::raise_file_limit()),
+            Clients::new(
+                listener,
+                self.poll.registry().try_clone()?,
+                sys::raise_file_limit(),
+            ),
             port,
         ));
         Ok(self)
+    }
+
+    /// Their datagrams go from that address, in the name of `addr`. This comes after [`with_clients`](Self::with_clients).
+    pub fn with_port_threads(
+        mut self,
+        allowed: PortThreads,
+        (listen, addr): (Addr, Addr),
+        tls: Option<&PeerTls>,
+        spinning: Spinning,
+    ) -> Self {
+        let (clients, _) = self.clients.as_mut().expect("it has clients");
+        let setting = Setting {
+            addrs: (Addr::new(listen.ip(), 0), addr),
+            keyring: tls.map(|it| it.keyring().clone()),
+            spinning,
+        };
+        clients.ports = (allowed != PortThreads::Always(0))
+            .then(|| Ports::new(allowed, setting, self.results.waker.clone()));
+        self
     }
 
     /// With None, a port stays plain. This comes after [`with_clients`](Self::with_clients).
@@ -265,15 +290,12 @@ impl<M: Machine> Driver<M> {
         self
     }
 
-    /// Says when a busy thread may wait awake, and have a send thread.
+    /// Says when a busy thread may wait awake.
     pub fn with_spinning(mut self, spinning: Spinning) -> Self {
         self.spin = Cores::for_spinning(spinning).map(match spinning {
             Spinning::OnSpareCores => Spin::for_both_halves,
             _ => Spin::new,
         });
-        self.send_thread
-            .cores
-            .replace(Cores::for_spinning(spinning));
         self
     }
 
@@ -360,7 +382,6 @@ impl<M: Machine> Driver<M> {
     /// Returns when the next turn is due. Urgent traffic goes first in both directions, because
     /// leases and other nodes' clients wait for it.
     fn turn(&mut self, now: Time, looked: Time) -> io::Result<Time> {
-        self.send_thread.turn_began.set(now);
         if let Network::Replicating(..) = self.network {
             // The master's appends, which have the longest way to go.
             self.hand_over();
@@ -510,7 +531,7 @@ impl<M: Machine> Driver<M> {
             let began = clock::now();
             let looked = self.wait_until(due, began)?;
             let now = clock::now();
-            if self.woken_by == Cause::Other || now >= due || self.network.has_mail() {
+            if self.woken_by == Cause::Other || now >= due || self.has_mail() {
                 if began < due {
                     (self.spin.iter_mut()).for_each(|it| it.waited_for(Cause::Other, now - began));
                 }
@@ -559,7 +580,7 @@ impl<M: Machine> Driver<M> {
             // A turn that is due must have seen all that arrived before.
             let was_due = now >= due || !timeout.is_zero();
             let looked = std::mem::replace(&mut now, clock::now());
-            if has_news || was_due || self.network.has_mail() {
+            if has_news || was_due || self.has_mail() {
                 return Ok(looked);
             }
             // The kernel may have queued a thread behind this one, although other cores are idle.
@@ -567,17 +588,30 @@ impl<M: Machine> Driver<M> {
         }
     }
 
-    /// Returns early for an event, or for mail from the other thread.
+    fn ports(&self) -> Option<&Ports> {
+        self.clients.as_ref()?.0.ports.as_ref()
+    }
+
+    fn has_mail(&self) -> bool {
+        self.network.has_mail() || self.ports().is_some_and(|it| it.mailbox().is_rung())
+    }
+
+    fn set_asleep(&self, is_asleep: bool) {
+        self.network.set_asleep(is_asleep);
+        (self.ports().iter()).for_each(|it| it.mailbox().set_asleep(is_asleep));
+    }
+
+    /// Returns early for an event, or for mail from another thread.
     fn sleep(&mut self, timeout: Duration, now: Time) -> io::Result<bool> {
-        self.network.set_asleep(true);
+        self.set_asleep(true);
         let has_news = self.collect_events(
-            match self.network.has_mail() {
+            match self.has_mail() {
                 true => Duration::ZERO,
                 false => timeout,
             },
             now,
         );
-        self.network.set_asleep(false);
+        self.set_asleep(false);
         has_news
     }
 

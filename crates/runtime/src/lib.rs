@@ -3,6 +3,7 @@
 //! One thread, the [`Driver`]'s, owns the machine and every socket. Whatever may block (files and
 //! the store) runs on workers, which report back through the same event loop. A node with cores to
 //! spare has a second driver, on its [`ReplicationThread`], for its backup half and its peers.
+//! A busy one lends its clients' sockets to [`PortThreads`].
 
 pub mod admin;
 pub mod allocator;
@@ -29,7 +30,6 @@ mod notes;
 mod peers;
 mod pulse;
 mod readiness;
-mod send_thread;
 mod slicing;
 mod spin;
 mod stalls;
@@ -46,6 +46,7 @@ pub use answering::Shared;
 pub use arrivals::{
     Almanac, Arrival, note_arrivals, peek_arrival, read_spare_with_arrival, read_with_arrival,
 };
+pub use clients::PortThreads;
 pub use cores::{Cores, Spinning};
 pub use disk::DataDir;
 pub use driver::{Driver, ReplicationThread};

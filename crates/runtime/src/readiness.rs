@@ -1,6 +1,9 @@
 //! Sockets tell of a change only once, so what they said must be remembered until it is acted on.
 
+use mio::Interest;
 use mio::event::Event;
+
+pub const INTEREST: Interest = Interest::READABLE.add(Interest::WRITABLE);
 
 #[derive(Default)]
 pub struct Readiness {

@@ -1,8 +1,7 @@
 //! A socket that is plain or TLS, and behaves the same either way.
 
 use crate::arrivals::{Arrival, read_with_arrival};
-use crate::send_thread::Socket;
-use bytes::Bytes;
+use mio::net::TcpStream;
 use rustls::Connection;
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::os::fd::AsRawFd;
@@ -27,7 +26,7 @@ const FRUITLESS_RECORDS_MAX: usize = 256;
 /// after a write that would block, the next must begin with the same bytes, since they may be
 /// encrypted already.
 pub struct Stream {
-    pub socket: Socket,
+    pub socket: TcpStream,
     tls: Option<Box<Tls>>,
 }
 
@@ -57,7 +56,7 @@ struct RecordCounter {
 }
 
 impl Stream {
-    pub fn new(socket: Socket, session: Option<Connection>) -> Stream {
+    pub fn new(socket: TcpStream, session: Option<Connection>) -> Stream {
         let tls = session.map(|mut session| {
             // Writes are bounded by their callers, and each waits until the one before has left.
             session.set_buffer_limit(None);
@@ -116,11 +115,12 @@ impl Stream {
         }
     }
 
-    /// See [`Socket::write_shared`].
     #[inline]
-    pub fn write(&mut self, slices: &[IoSlice], owners: &[Bytes]) -> io::Result<usize> {
+    pub fn write(&mut self, slices: &[IoSlice]) -> io::Result<usize> {
         match &mut self.tls {
-            None => self.socket.write_shared(slices, owners),
+            // The plain call is the cheaper one.
+            None if slices.len() == 1 => self.socket.write(&slices[0]),
+            None => self.socket.write_vectored(slices),
             Some(tls) => tls.write(&mut self.socket, slices),
         }
     }
@@ -131,12 +131,12 @@ impl Read for Stream {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         match &mut self.tls {
             None => self.socket.read(buffer),
-            Some(tls) => tls.read(&mut &*self.socket, buffer),
+            Some(tls) => tls.read(&mut self.socket, buffer),
         }
     }
 }
 
-struct WithArrival<'a>(&'a mio::net::TcpStream, &'a mut Arrival);
+struct WithArrival<'a>(&'a TcpStream, &'a mut Arrival);
 
 impl Read for WithArrival<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
@@ -249,14 +249,8 @@ impl Tls {
         Ok(length)
     }
 
-    fn write(&mut self, socket: &mut Socket, slices: &[IoSlice]) -> io::Result<usize> {
-        // The session's own messages bypass the send thread, as they do in `read`, where nobody
-        // would try again.
-        if self.unreported == 0 {
-            self.flush(&mut &**socket)
-        } else {
-            self.flush(socket)
-        }?;
+    fn write(&mut self, socket: &mut TcpStream, slices: &[IoSlice]) -> io::Result<usize> {
+        self.flush(socket)?;
         if self.session.is_handshaking() {
             return Err(ErrorKind::WouldBlock.into());
         }

@@ -1,18 +1,23 @@
 //! A value that other threads may use while its owner does not.
 //!
 //! The owner puts it on a shelf, and takes it back by simply using it. A borrower so needs no answer from
-//! the owner's thread, and the owner waits at most for one use by a borrower.
+//! the owner's thread, and the owner waits at most for one use by a borrower. A *reader* is a borrower that changes
+//! nothing, so that many can have the value at once. It waits awake, since the owner's turns are short.
 
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, RwLock};
 use std::cell::OnceCell;
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 /// A busy owner would take the value back before any borrower has woken. So whenever it has kept them
 /// waiting for three of these, it leaves the value to them for one.
 const BORROWERS_TURN: Duration = Duration::from_micros(150);
+/// Readers that have waited for the value get it before the owner has it again, unless they have lost their cores.
+const READERS_ENTRY: Duration = Duration::from_micros(5);
+/// After so long, whoever is in the way has probably lost its core, and may need this one.
+const SPIN_MAX: Duration = Duration::from_micros(30);
 
 /// The owner's side.
 pub struct Lendable<T> {
@@ -23,16 +28,29 @@ pub struct Lendable<T> {
 /// Another thread's side.
 pub struct Borrower<T>(Arc<Shelf<T>>);
 
+/// The same for a thread that only reads.
+pub struct Reader<T>(Arc<Shelf<T>>);
+
 struct Shelf<T> {
-    state: Mutex<State<T>>,
+    value: Apart<RwLock<Option<Box<T>>>>,
+    /// Readers may come in.
+    is_open: Apart<AtomicBool>,
+    waiting_readers: Apart<AtomicUsize>,
+    is_gone: AtomicBool,
+    state: Mutex<State>,
     has_changed: Condvar,
     /// The owner waits for the lock, which is not fair.
     is_recalled: AtomicBool,
 }
 
-struct State<T> {
-    value: Option<Box<T>>,
-    is_gone: bool,
+/// It has cache lines of its own.
+#[derive(Default)]
+#[repr(align(128))]
+struct Apart<T>(T);
+
+#[derive(Default)]
+struct State {
+    is_lent: bool,
     /// Since when some borrower has waited without any having used the value.
     wanted_since: Option<Instant>,
     /// The earlier waits that the owner has not made up for.
@@ -43,15 +61,12 @@ struct State<T> {
 impl<T> Lendable<T> {
     /// It begins with its owner.
     pub fn new(value: T) -> Lendable<T> {
-        let state = State {
-            value: None,
-            is_gone: false,
-            wanted_since: None,
-            owed: Duration::ZERO,
-            lent_until: None,
-        };
         let shelf = Shelf {
-            state: Mutex::new(state),
+            value: Apart::default(),
+            is_open: Apart::default(),
+            waiting_readers: Apart::default(),
+            is_gone: AtomicBool::new(false),
+            state: Mutex::default(),
             has_changed: Condvar::new(),
             is_recalled: AtomicBool::new(false),
         };
@@ -64,6 +79,17 @@ impl<T> Lendable<T> {
     /// Makes one more.
     pub fn borrower(&self) -> Borrower<T> {
         Borrower(self.shelf.clone())
+    }
+
+    /// Makes one more.
+    pub fn reader(&self) -> Reader<T> {
+        Reader(self.shelf.clone())
+    }
+
+    /// Takes the value back without using it.
+    #[inline]
+    pub fn recall(&self) {
+        self.here.get_or_init(|| self.shelf.take());
     }
 
     /// Leaves the value to its borrowers, if it has any, until the owner next uses it.
@@ -100,14 +126,17 @@ impl<T> Deref for Lendable<T> {
 impl<T> DerefMut for Lendable<T> {
     #[inline]
     fn deref_mut(&mut self) -> &mut T {
-        self.here.get_or_init(|| self.shelf.take());
+        self.recall();
         self.here.get_mut().expect("it has just been taken back")
     }
 }
 
 impl<T> Drop for Lendable<T> {
     fn drop(&mut self) {
-        self.shelf.state.lock().is_gone = true;
+        let state = self.shelf.state.lock();
+        self.shelf.is_gone.store(true, Relaxed);
+        self.shelf.is_open.0.store(false, Relaxed);
+        drop(state);
         self.shelf.has_changed.notify_all();
     }
 }
@@ -117,12 +146,12 @@ impl<T> Borrower<T> {
     /// The owner waits for `use_it`, which must therefore be short, and call nothing else of this crate.
     pub fn with<R>(&self, use_it: impl FnOnce(&mut T) -> R) -> Option<R> {
         let mut state = self.0.state.lock();
-        while !state.is_gone && crate::halt().is_none() {
-            if state.value.is_some() && !self.0.is_recalled.load(Relaxed) {
+        while !self.0.is_gone.load(Relaxed) && crate::halt().is_none() {
+            if state.is_lent && !self.0.is_recalled.load(Relaxed) {
                 if let Some(since) = state.wanted_since.take() {
                     state.owed += since.elapsed();
                 }
-                return state.value.as_deref_mut().map(use_it);
+                return self.0.lock().as_deref_mut().map(use_it);
             }
             state.wanted_since.get_or_insert_with(Instant::now);
             self.0.has_changed.wait(&mut state);
@@ -131,11 +160,59 @@ impl<T> Borrower<T> {
     }
 }
 
+impl<T> Clone for Reader<T> {
+    fn clone(&self) -> Self {
+        Reader(self.0.clone())
+    }
+}
+
+impl<T> Reader<T> {
+    /// Whether the value will never be lent again.
+    pub fn is_gone(&self) -> bool {
+        self.0.is_gone.load(Relaxed)
+    }
+
+    /// Waits until the value is lent, or else returns None once it `gives_up`. The owner waits for `read`.
+    pub fn with<R>(&self, gives_up: &dyn Fn() -> bool, read: impl FnOnce(&T) -> R) -> Option<R> {
+        let enter = || (self.0.is_open.0.load(Relaxed)).then(|| self.0.value.0.try_read())?;
+        let mut guard = enter();
+        if guard.is_none() {
+            self.0.waiting_readers.0.fetch_add(1, Relaxed);
+            let began = Instant::now();
+            while guard.is_none() && !gives_up() && !self.is_gone() {
+                match began.elapsed() < SPIN_MAX {
+                    true => std::hint::spin_loop(),
+                    false => std::thread::yield_now(),
+                }
+                guard = enter();
+            }
+            self.0.waiting_readers.0.fetch_sub(1, Relaxed);
+        }
+        guard?.as_deref().map(read)
+    }
+}
+
+/// Returns the first thing that the attempt gives within that time.
+fn spin_for<R>(most: Duration, mut attempt: impl FnMut() -> Option<R>) -> Option<R> {
+    attempt().or_else(|| {
+        let began = Instant::now();
+        std::iter::from_fn(|| (began.elapsed() < most).then(&mut attempt))
+            .flatten()
+            .next()
+    })
+}
+
 impl<T> Shelf<T> {
-    #[cold]
+    /// Waits for the readers that are in.
+    fn lock(&self) -> parking_lot::RwLockWriteGuard<'_, Option<Box<T>>> {
+        spin_for(SPIN_MAX, || self.value.0.try_write()).unwrap_or_else(|| self.value.0.write())
+    }
+
     fn put(&self, value: Box<T>) {
         let mut state = self.state.lock();
-        state.value = Some(value);
+        *self.lock() = Some(value);
+        state.is_lent = true;
+        self.is_open.0.store(true, Relaxed);
         if let Some(since) = state.wanted_since
             && let now = Instant::now()
             && state.owed + (now - since) >= 3 * BORROWERS_TURN
@@ -148,17 +225,18 @@ impl<T> Shelf<T> {
         self.has_changed.notify_all();
     }
 
-    #[cold]
     fn take(&self) -> Box<T> {
         loop {
             self.is_recalled.store(true, Relaxed);
             let mut state = self.state.lock();
             self.is_recalled.store(false, Relaxed);
             let Some(until) = state.lent_until.take().filter(|&it| it > Instant::now()) else {
-                return state
-                    .value
-                    .take()
-                    .expect("what is not here is on the shelf");
+                state.is_lent = false;
+                spin_for(READERS_ENTRY, || {
+                    (self.waiting_readers.0.load(Relaxed) == 0).then_some(())
+                });
+                self.is_open.0.store(false, Relaxed);
+                return (self.lock().take()).expect("what is not here is on the shelf");
             };
             drop(state);
             self.has_changed.notify_all();

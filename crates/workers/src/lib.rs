@@ -16,5 +16,5 @@ mod lending;
 mod shift;
 
 pub use crew::{Crew, Driver, Halt, Limits, Pace, Place, Status, Worker};
-pub use lending::{Borrower, Lendable};
+pub use lending::{Borrower, Lendable, Reader};
 pub use shift::{halt, must_stop, note_bytes, park, will_allocate};

@@ -24,6 +24,8 @@ listed_enum! {
         ReadFromSaved,
         ReadWitnessed,
         ReadConfirmedAfterwards,
+        ReadAtSidePort,
+        SidePortGaveUp,
         WatchFailed,
         JobCommitted,
         JobBroken,

@@ -209,6 +209,22 @@ listed_enum! {
         AnyProcessVouches,
         /// A master confirms earlier replies although its clock has since been corrected (rule: witnesses-vouch).
         ConfirmIgnoresCorrection,
+        /// A side port takes the answer to a question that it asked before a read had come (rule: side-ports-only-read).
+        SidePortUsesOldAnswers,
+        /// Two witnesses confirm a side port's reads (rule: side-ports-only-read).
+        SidePortHearsTwo,
+        /// A side port does not compare the witnesses' clocks (rule: side-ports-only-read).
+        SidePortIgnoresClocks,
+        /// A side port shows a write that is not saved (rule: side-ports-only-read).
+        SidePortShowsUnsaved,
+        /// A side port reads keys that have yet to be replayed (rule: side-ports-only-read).
+        SidePortReadsUnsettled,
+        /// A side port answers for a slot that its master does not serve (rule: side-ports-only-read).
+        SidePortServesAnySlot,
+        /// A side port shows an expiry that is not written (rule: side-ports-only-read).
+        SidePortExpiresKeys,
+        /// A side port answers ahead of its connection's earlier requests (rule: side-ports-only-read).
+        SidePortPassesOwnWrite,
         /// Half of the journal is overwritten before the files that it names are synced.
         ReuseDirtyJournal,
         /// Each start-up cuts the journal down to nothing before it fills it again.

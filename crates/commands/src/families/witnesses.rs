@@ -1,14 +1,15 @@
 //! `CLIENT WITNESS` and `CLIENT CONFIRM`, by which a sender has reads answered before they are confirmed
 //! (rule: witnesses-vouch). [`scatterback_protocol::witness`] has the whole exchange.
 
-use crate::arguments::integer;
+use crate::arguments::{Args, integer};
 use crate::host::Host;
 use crate::outcome::{Cause, NO_MAP, Outcome, SYNTAX, Stop, refused};
 use crate::request::Request;
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::message::encode;
+use scatterback_protocol::side::Permit;
 use scatterback_protocol::witness::{Consent, Names, Ruling, Witness};
-use scatterback_protocol::{COPIES, FeatureLevel, LogId, NodeId, Slot, Time};
+use scatterback_protocol::{COPIES, LogId, NodeId, Slot, Time};
 use std::time::Duration;
 
 /// Each consent costs six datagrams. A master that is asked for more than this has so many reads in each turn that
@@ -16,7 +17,7 @@ use std::time::Duration;
 const CONSENTS_MAX: u32 = 6_400;
 const PERIOD: Duration = Duration::from_millis(100);
 /// A pause goes unseen if it is under a 64th of the time since the master last heard its jurors' clocks.
-const UNHEARD_MAX: Duration = Duration::from_millis(64);
+pub const UNHEARD_MAX: Duration = Duration::from_millis(64);
 
 /// A backup of the head, as its master knows it.
 #[derive(Clone, Copy)]
@@ -34,8 +35,55 @@ pub struct Consents {
     period: (Time, u32),
 }
 
+/// What `CLIENT WITNESS` names ahead of some reads.
+#[derive(Clone, Copy)]
+pub struct Plea {
+    pub count: u16,
+    log: LogId,
+    witnesses: [LogId; COPIES],
+}
+
+impl Plea {
+    pub fn of(args: Args) -> Option<Plea> {
+        let &[name, subcommand, count, log, a, b, c] = args else {
+            return None;
+        };
+        (name.eq_ignore_ascii_case(b"client") && subcommand.eq_ignore_ascii_case(b"witness"))
+            .then(|| Plea::parse(count, log, [a, b, c]).ok())?
+    }
+
+    fn parse(count: &[u8], log: &[u8], named: [&[u8]; COPIES]) -> Outcome<Plea> {
+        let [a, b, c] = named.map(number::<u64>);
+        Ok(Plea {
+            count: number(count)?,
+            log: LogId(number(log)?),
+            witnesses: [a?, b?, c?].map(LogId),
+        })
+    }
+
+    fn names(&self, log: LogId, witnesses: [LogId; COPIES]) -> bool {
+        (self.log == log || Mutant::ConsentForAnyLog.is_on())
+            && (self.witnesses == witnesses || Mutant::ConsentForAnyWitnesses.is_on())
+    }
+
+    /// A side port's consent counts from its permit, since the time may have been corrected after that.
+    pub fn consent_by(&self, permit: &Permit, now: Time) -> Option<Consent> {
+        let is_right = self.names(permit.log, permit.witnesses.map(|it| it.incarnation));
+        (permit.may_consent && is_right).then(|| Consent {
+            at: permit.clock.now.0,
+            clocks: std::array::from_fn(|it| permit.expected(it, (now, now))),
+        })
+    }
+}
+
 impl Consents {
-    fn has_room(&mut self, now: Time) -> bool {
+    /// So many consents were given, for so many requests.
+    pub fn add(&mut self, consents: u32, requests: u64) {
+        self.period.1 += consents;
+        self.requests += requests;
+    }
+
+    pub(crate) fn has_room(&mut self, now: Time) -> bool {
         if now >= self.period.0 + PERIOD {
             self.period = (now, 0);
         }
@@ -53,23 +101,15 @@ pub fn pass(request: &mut Request) -> Outcome {
 }
 
 pub fn rule(request: &mut Request, count: &[u8], log: &[u8], named: [&[u8]; COPIES]) -> Outcome {
-    let [a, b, c] = named.map(number::<u64>);
-    let (count, log, named) = (
-        number::<u16>(count)?,
-        LogId(number(log)?),
-        [a?, b?, c?].map(LogId),
-    );
+    let plea = Plea::parse(count, log, named)?;
     let (host, now) = (&mut *request.host, request.clock.now);
-    let consents = &mut request.shared.consents;
-    let is_allowed = request.shared.feature_level >= Some(FeatureLevel::SHORT_PATHS);
-    let ruling = match is_allowed && consents.has_room(now) {
-        true => ruling(host, log, named, now).unwrap_or(Ruling::Later),
+    let ruling = match request.shared.may_consent(now) {
+        true => ruling(host, plea, now).unwrap_or(Ruling::Later),
         false => Ruling::Rest,
     };
     if let Ruling::Consent(_) = ruling {
-        consents.period.1 += 1;
-        consents.requests += u64::from(count);
-        request.session.freshness.leave_to_witnesses(count);
+        request.shared.consents.add(1, plea.count.into());
+        request.session.freshness.leave_to_witnesses(plea.count);
         if host.confirmed_at() + UNHEARD_MAX < now {
             host.ask_confirmation(host.next_ticket());
         }
@@ -78,13 +118,11 @@ pub fn rule(request: &mut Request, count: &[u8], log: &[u8], named: [&[u8]; COPI
     Ok(())
 }
 
-fn ruling(host: &dyn Host, log: LogId, named: [LogId; COPIES], now: Time) -> Option<Ruling> {
+fn ruling(host: &dyn Host, plea: Plea, now: Time) -> Option<Ruling> {
     let (map, own) = (host.map()?, host.myself()?.log);
     let mut jurors = host.witnesses().filter(|_| host.knows_time())?;
     jurors.sort_unstable_by_key(|it| it.incarnation);
-    if (log == own || Mutant::ConsentForAnyLog.is_on())
-        && (named == jurors.map(|it| it.incarnation) || Mutant::ConsentForAnyWitnesses.is_on())
-    {
+    if plea.names(own, jurors.map(|it| it.incarnation)) {
         let clocks = jurors.map(|it| it.clock);
         return Some(Ruling::Consent(Consent { at: now.0, clocks }));
     }

@@ -67,6 +67,11 @@ impl Freshness {
         self.witnessed = 1 + u32::from(count);
     }
 
+    /// Whether the next request is among those.
+    pub fn is_witnessed(&self) -> bool {
+        self.witnessed > 0
+    }
+
     /// The front request has its reply.
     #[inline]
     pub fn end_request(&mut self) {

@@ -43,6 +43,8 @@ pub struct Log {
     pub reservations: Reservations,
     /// The log itself takes no notice of these.
     pub locks: crate::Locks,
+    /// Nor of this. It is here so that no side port can see the one without the other.
+    pub notice: scatterback_protocol::side::Notice,
     /// The log only forgets these, together with the keys that are settled.
     pub surveys: Surveys,
     /// What the check after a loss has found so far.
@@ -77,6 +79,7 @@ impl Log {
     pub fn new(config: Config) -> Log {
         Log {
             locks: Default::default(),
+            notice: Default::default(),
             surveys: Surveys::default(),
             outdated: Outdated::default(),
             reservations: Reservations::new(config.hash_seed),

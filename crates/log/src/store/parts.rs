@@ -8,9 +8,9 @@ use super::damage::Verify;
 use scatterback_format::entry::{Encoded, Kind, date_bytes};
 use scatterback_protocol::Seq;
 use scatterback_protocol::checksum::checksum;
-use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Mutex;
 
 const BLOCK_BYTES: usize = 1024;
 /// A shorter entry is checked whole.
@@ -24,7 +24,7 @@ const OVERHEAD_BYTES: usize = 128;
 type Identity = (Seq, Option<[u8; 4]>);
 
 #[derive(Default)]
-pub struct BlockSums(RefCell<Cache>);
+pub struct BlockSums(Mutex<Cache>);
 
 #[derive(Default)]
 struct Cache {
@@ -36,10 +36,11 @@ impl BlockSums {
     /// Stops the process if the entry is damaged, other than in its value outside `part`. Returns about how
     /// many bytes it has read.
     pub fn verify(&self, entry: Encoded, part: Range<usize>) -> usize {
-        let (bytes, cache) = (entry.bytes(), &mut *self.0.borrow_mut());
+        let bytes = entry.bytes();
         if bytes.len() < ENTRY_BYTES_MIN || entry.kind() != Kind::String {
             return entry.verified().len();
         }
+        let cache = &mut *self.0.lock().expect("no thread panics");
         let identity = (entry.seq(), bytes.first_chunk().copied());
         let Some(sums) = cache.sums.get(&identity) else {
             let sums = Box::from_iter(bytes.chunks(BLOCK_BYTES).map(checksum));

@@ -303,6 +303,18 @@ impl Confirmations {
         second.min(self.timing.silence())
     }
 
+    /// When a question is first repeated.
+    fn patience(&self, now: Time) -> Duration {
+        let patience = self.usual_trip(now) * 2;
+        (patience.clamp(self.timing.confirmation(), self.timing.silence())).max(self.least_patience)
+    }
+
+    /// The same, if all backups answer datagrams in time.
+    pub fn patience_for_datagrams(&self, now: Time) -> Option<Duration> {
+        let mut backups = self.witnesses.iter().filter(|it| it.is_backup);
+        (backups.all(|it| it.line.answers_datagrams && !it.is_late)).then(|| self.patience(now))
+    }
+
     /// Asks those that have yet to be asked, and returns when to be called again.
     pub fn ask(&mut self, now: Time, out: &mut Outbox) -> Time {
         let wanted = self.wanted;
@@ -311,9 +323,7 @@ impl Confirmations {
         } else if now < wanted {
             return wanted;
         }
-        let first =
-            (self.usual_trip(now) * 2).clamp(self.timing.confirmation(), self.timing.silence());
-        let first = first.max(self.least_patience);
+        let first = self.patience(now);
         let longest = first.max(self.timing.renewal());
         let is_repeat = self.again.fire(now, Backoff { first, longest });
         let repeat = is_repeat.then(|| self.again.tries());

@@ -145,6 +145,10 @@ impl Replication {
         self.chain.witnesses()
     }
 
+    pub fn patience_for_datagrams(&self, now: Time) -> Option<Duration> {
+        self.chain.confirmations().patience_for_datagrams(now)
+    }
+
     pub fn answers(&self) -> Answers {
         self.chain.confirmations().answers()
     }

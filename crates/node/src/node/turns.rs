@@ -1,8 +1,8 @@
 //! The node as its driver sees it: what it does with each input, and in each turn.
 
 use super::Node;
-use crate::halves;
 use crate::leaving::Next;
+use crate::{halves, notice};
 use scatterback_master::Master;
 use scatterback_protocol::clocks::Certainty;
 use scatterback_protocol::machine::{Input, Machine, Outbox};
@@ -13,6 +13,14 @@ impl Node {
     /// Whether it is taking over slots.
     pub fn is_restoring(&self) -> bool {
         (self.master.as_ref()).is_some_and(|it| it.slots_restoring() > 0)
+    }
+
+    /// To jobs and side ports. Whatever next uses the log or the port takes it back.
+    fn lend(&mut self) {
+        if let Some(master) = &mut self.master {
+            master.lendable_log().lend();
+        }
+        self.clients.lend();
     }
 }
 
@@ -57,6 +65,12 @@ impl Machine for Node {
         if !is_for_backup && juror.is_none_or(is_news) {
             self.serving_due = Time(0);
         }
+        // A notice that may be out of date is not shown (rule: side-ports-only-read).
+        match &mut self.master {
+            Some(master) if self.serving_due == Time(0) => master.lendable_log().recall(),
+            Some(master) if juror.is_some() => master.lendable_log().lend(),
+            _ => {}
+        }
         self.backup.send_orders(out);
         self.detours.repeat(out, sent, now);
     }
@@ -67,7 +81,7 @@ impl Machine for Node {
         self.has_backup_news = false;
         // A backup needs two turns for each batch of writes, since another thread writes it.
         if now < self.serving_due && !self.clients.has_news() {
-            self.lend_to_jobs();
+            self.lend();
             let backup = self.backup.poll(now, self.link.map(), out);
             self.detours.repeat(out, sent, now);
             return backup.min(self.serving_due);
@@ -105,7 +119,11 @@ impl Machine for Node {
         // Joining and leaving wait for the backup.
         let is_settled = self.master.is_some() && !self.leaving.has_begun();
         self.serving_due = if is_settled { due } else { Time(0) };
-        self.lend_to_jobs();
+        if let Some(master) = &mut self.master {
+            let place = (self.backup.cluster(), self.link.map());
+            notice::post(master, self.clients.lending(), place, &self.expiry);
+        }
+        self.lend();
         due.min(backup)
     }
 

@@ -431,8 +431,8 @@ impl Host for Scripted {
         Some(&mut self.log)
     }
 
-    fn count_request(&mut self, _: Slot) {
-        self.requests += 1;
+    fn count_requests(&mut self, _: Slot, count: u32) {
+        self.requests += u64::from(count);
     }
 
     fn map(&self) -> Option<&ClusterMap> {

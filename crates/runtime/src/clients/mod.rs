@@ -1,26 +1,34 @@
 //! Moves bytes between clients' sockets and a node's [`ClientPort`].
 
+mod lending;
+mod port_thread;
+mod socket;
+mod staffing;
+
+pub use lending::Ports;
+pub use port_thread::Setting;
+pub use staffing::PortThreads;
+
 use crate::arrivals::{Almanac, Arrival, note_arrivals, peek_arrival};
 use crate::clock;
 use crate::driver::Source;
 use crate::listener::{Listener, TURNS_FOR_BACKLOG};
 use crate::lobby::Lobby;
-use crate::readiness::Readiness;
-use crate::send_thread::SendThread;
+use crate::readiness::{INTEREST, Readiness};
 use crate::stream::Stream;
 use crate::sys::{glimpse, has_hung_up, unread_bytes};
 use crate::tls::Acceptor;
+use mio::Registry;
 use mio::event::Event;
 use mio::net::TcpStream;
 use scatterback_protocol::Time;
-use scatterback_protocol::door::{self, Read};
+use scatterback_protocol::door;
 use scatterback_protocol::machine::{ClientId, ClientPort};
 use scatterback_protocol::stamp::GRACE;
-use slab::Slab;
+use socket::{READ_BYTES_MAX, Socket, Sockets, WRITE_BYTES_MAX};
 use std::collections::VecDeque;
 use std::io::{ErrorKind, IoSlice, Write};
 use std::os::fd::AsRawFd;
-use std::rc::Rc;
 
 // A turn must stay far shorter than a lease, however many clients there are. The rest wait for the
 // next.
@@ -33,11 +41,6 @@ const HELLOS_PER_TURN_MAX: usize = 4;
 const ENDINGS_PER_TURN_MAX: usize = 32;
 const WRITES_PER_TURN_MAX: usize = 512;
 const BYTES_PER_TURN_MAX: usize = 2 << 20;
-const READ_BYTES_MAX: usize = 64 << 10;
-/// So little cannot have filled a socket, however small its packets.
-const HARMLESS_BYTES: usize = 1 << 10;
-/// Other clients' requests and replies get their turn between the parts of a large value.
-const WRITE_BYTES_MAX: usize = 64 << 10;
 /// So many connections get their replies ahead of what a turn has for peers and the disk.
 const FIRST_REPLIES_MAX: usize = 4;
 const FIRST_REPLY_BYTES_MAX: usize = 8 << 10;
@@ -53,8 +56,10 @@ const STRANGERS_BYTES_MAX: usize = 32 << 20;
 pub struct Clients {
     pub listener: Listener,
     pub tls: Option<Acceptor>,
-    send_thread: Rc<SendThread>,
-    sockets: Slab<Socket>,
+    /// None if the node may have no port threads.
+    pub ports: Option<Ports>,
+    registry: Registry,
+    sockets: Sockets,
     sockets_max: usize,
     strangers: Lobby,
     strangers_bytes: usize,
@@ -67,6 +72,8 @@ pub struct Clients {
     to_write: VecDeque<usize>,
     /// The sockets whose hang-ups the port has yet to be told of.
     hung_up: Vec<usize>,
+    /// The same for those that are lent, each with whether it was reset.
+    hung_up_away: Vec<(usize, bool)>,
     almanac: Almanac,
     /// While connections wait to be accepted: how many had ever arrived by each of some times.
     crowds: VecDeque<(u64, Time)>,
@@ -80,33 +87,15 @@ pub struct Clients {
     crowded_turns: usize,
 }
 
-struct Socket {
-    stream: Stream,
-    readiness: Readiness,
-    /// No reply can reach the client.
-    broken: bool,
-    /// How much it has sent, for as long as it is a stranger.
-    bytes_as_stranger: Option<usize>,
-    /// That of the last data that was read.
-    arrival: Arrival,
-    /// The same on this process's clock, if the kernel gives dates.
-    date: Time,
-    /// Whatever is unread has come after this.
-    idle_at: Time,
-    is_hang_up_dated: bool,
-    /// Whether its key is in the queue of that name already.
-    in_to_read: bool,
-    in_to_write: bool,
-}
-
 impl Clients {
-    pub fn new(listener: Listener, send_thread: Rc<SendThread>, files_max: usize) -> Clients {
+    pub fn new(listener: Listener, registry: Registry, files_max: usize) -> Clients {
         note_arrivals(listener.as_raw_fd());
         Clients {
             listener,
             tls: None,
-            send_thread,
-            sockets: Slab::new(),
+            ports: None,
+            registry,
+            sockets: Sockets::default(),
             sockets_max: files_max - FILES_RESERVED.min(files_max / 2),
             strangers: Lobby::default(),
             strangers_bytes: 0,
@@ -115,6 +104,7 @@ impl Clients {
             to_see_off: VecDeque::new(),
             to_write: VecDeque::new(),
             hung_up: Vec::new(),
+            hung_up_away: Vec::new(),
             almanac: Almanac::default(),
             crowds: VecDeque::new(),
             accepted_until: Time(0),
@@ -131,6 +121,10 @@ impl Clients {
     }
 
     pub fn notice(&mut self, key: usize, event: &Event) {
+        // This thread gets no other event of a socket that is lent.
+        if self.sockets.borrower(key).is_some() && (event.is_read_closed() || event.is_error()) {
+            return self.hung_up_away.push((key, event.is_error()));
+        }
         let Some(socket) = self.sockets.get_mut(key) else {
             return;
         };
@@ -152,6 +146,13 @@ impl Clients {
     /// Tells the port of the hang-ups that the events have shown, also on new connections. A turn accepts
     /// only so many, and later writes then wait for the rest (rule: no-late-writes).
     pub fn find_hang_ups(&mut self, now: Time, port: &mut dyn ClientPort) {
+        for (key, is_reset) in std::mem::take(&mut self.hung_up_away) {
+            self.take_back(key, port);
+            if let Some(socket) = self.sockets.get_mut(key) {
+                (socket.readiness.ending, socket.broken) = (true, socket.broken || is_reset);
+                self.hung_up.push(key);
+            }
+        }
         let streams = match self.tls {
             Some(_) => self.listener.accept_some(now, 4 * HELLOS_PER_TURN_MAX),
             None => self.listener.accept(now),
@@ -193,6 +194,7 @@ impl Clients {
         self.almanac.follow(now);
         self.make_room(port);
         self.find_hang_ups(now, port);
+        let has_relayed = self.receive_relayed(now, port);
         // A flood has short lulls, so each turn without a crowd makes up for only one with.
         self.crowded_turns = match self.listener.due() <= now {
             true => TURNS_FOR_BACKLOG.min(self.crowded_turns + 1),
@@ -222,7 +224,7 @@ impl Clients {
             let next = (self.to_greet.call_next().expect("it has so many"), now);
             bytes += self.read(next, &mut scratch[..READ_BYTES_MAX], port);
         }
-        bytes > 0
+        bytes > 0 || has_relayed
     }
 
     /// The socket had no hang-up at `told_until`, unless that has been told.
@@ -231,7 +233,11 @@ impl Clients {
             return;
         };
         let (now, fd) = (clock::now(), socket.stream.socket.as_raw_fd());
-        let sighting = glimpse(fd, true);
+        let mut sighting = glimpse(fd, true);
+        let relayed_bytes = socket.relayed.iter().map(|it| it.0.len()).sum::<usize>();
+        if sighting.socket == door::Socket::Open && relayed_bytes >= door::FULL_BYTES {
+            sighting.socket = door::Socket::Full;
+        }
         if matches!(sighting.socket, door::Socket::HungUp | door::Socket::Reset)
             && !std::mem::replace(&mut socket.is_hang_up_dated, true)
         {
@@ -261,16 +267,21 @@ impl Clients {
         writes_max: usize,
         output_bytes_max: usize,
     ) -> Time {
-        while let Some(ClientId(key)) = port.next_ready() {
-            self.plan_write(key);
-        }
-        self.send_thread.note_waiting(self.to_write.len());
         let (mut bytes, mut poll_again) = (0, false);
+        while let Some(ClientId(key)) = port.next_ready() {
+            match self.sockets.borrower(key) {
+                Some(thread) => poll_again |= self.hand_out(key, thread, port),
+                None => self.plan_write(key),
+            }
+        }
+        poll_again |= self.ports.as_mut().is_some_and(Ports::flush);
         for _ in 0..self.to_write.len().min(writes_max) {
             let Some(key) = self.to_write.pop_front_if(|_| bytes < BYTES_PER_TURN_MAX) else {
                 break;
             };
-            if self.sockets.contains(key) && port.output(ClientId(key)).len() > output_bytes_max {
+            if self.sockets.get(key).is_some()
+                && port.output(ClientId(key)).len() > output_bytes_max
+            {
                 self.to_write.push_back(key);
                 continue;
             }
@@ -283,6 +294,11 @@ impl Clients {
             bytes += sent;
             poll_again |= sent > 0 && port.advance(ClientId(key), sent);
             self.plan_next(key, port);
+            let is_done = self
+                .sockets
+                .get(key)
+                .is_some_and(|it| sent > 0 && !it.in_to_write);
+            poll_again |= is_done && self.consider_lending(key, port);
         }
         let has_read_all =
             self.to_read.is_empty() && self.to_greet.is_empty() && self.to_see_off.is_empty();
@@ -312,9 +328,9 @@ impl Clients {
             return;
         };
         let key = self.sockets.vacant_key();
-        if let Ok(stream) = self
-            .send_thread
-            .register(stream, Source::Client(key).into())
+        if (self.registry)
+            .register(&mut stream, Source::Client(key).into(), INTEREST)
+            .is_ok()
         {
             let readiness = Readiness {
                 readable: has_input,
@@ -339,6 +355,8 @@ impl Clients {
                 is_hang_up_dated: false,
                 in_to_read: false,
                 in_to_write: false,
+                calm_replies: 0,
+                relayed: Vec::new(),
             });
             if ending {
                 self.look(key, self.accepted_until, port);
@@ -393,36 +411,29 @@ impl Clients {
         if !is_over && !port.wants_input(ClientId(key)) {
             return 0;
         }
-        let (began, fd) = (clock::now(), socket.stream.socket.as_raw_fd());
-        if socket.idle_at + GRACE < began
-            && !socket.readiness.ending
-            && unread_bytes(fd) > HARMLESS_BYTES
-        {
+        let began = clock::now();
+        if !is_over && !socket.relayed.is_empty() {
+            let relayed = std::mem::take(&mut socket.relayed);
+            for (bytes, it) in &relayed {
+                port.receive_dated(ClientId(key), bytes, self.almanac.dated(*it, began));
+            }
+            self.plan_read(key);
+            return relayed.iter().map(|it| it.0.len()).sum();
+        }
+        if socket.may_have_filled(began) {
             self.look(key, self.noticed_before, port);
         }
+        self.ports.iter_mut().for_each(|it| it.own_reads += 1);
         let socket = &mut self.sockets[key];
-        let result = socket.stream.read_with_arrival(buffer, &mut socket.arrival);
+        let result = socket.read(buffer, began);
         let tls_work = socket.stream.take_tls_work();
-        self.review_stranger(key, *result.as_ref().unwrap_or(&0), port);
+        let length = result.as_ref().map_or(0, |it| it.read.backlog_bytes);
+        self.review_stranger(key, length, port);
         let socket = &mut self.sockets[key];
         match result {
-            Ok(length @ 1..) if !is_over => {
-                let is_drained = length < buffer.len() && !socket.stream.stopped_early();
-                socket.readiness.after_read(!is_drained);
-                let (idle_at, ended) = (socket.idle_at, clock::now());
-                let arrived = self.almanac.date(socket.arrival, idle_at, ended);
-                socket.date = arrived.unwrap_or(socket.date);
-                if is_drained {
-                    socket.idle_at = began;
-                }
-                let read = Read {
-                    idle_at,
-                    arrived,
-                    began,
-                    ended,
-                    backlog_bytes: length,
-                    is_drained,
-                };
+            Ok(relayed) if length > 0 && !is_over => {
+                let read = self.almanac.dated(relayed, relayed.read.ended);
+                socket.date = read.arrived.unwrap_or(socket.date);
                 port.receive_dated(ClientId(key), &buffer[..length], read);
                 self.plan_read(key);
                 return length + tls_work;
@@ -455,7 +466,7 @@ impl Clients {
         }
         let sent = socket
             .stream
-            .write(&[IoSlice::new(output)], &[])
+            .write(&[IoSlice::new(output)])
             .unwrap_or_else(|error| {
                 socket.broken |= error.kind() != ErrorKind::WouldBlock;
                 0

@@ -3,7 +3,7 @@ use crate::sys::tcp_info;
 use What::{Close, Input};
 use mio::{Events, Poll};
 use scatterback_protocol::Addr;
-use scatterback_protocol::door::{FULL_BYTES, Sighting, Visitor};
+use scatterback_protocol::door::{FULL_BYTES, Read, Sighting, Visitor};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Shutdown, TcpStream as Caller};
 use std::time::Duration;
@@ -119,9 +119,8 @@ impl Rig {
         let (poll, files_max) = (Poll::new().unwrap(), crate::sys::raise_file_limit());
         let (any, token) = (([127, 0, 0, 1], 0).into(), Source::ClientListener.into());
         let listener = Listener::bind(any, poll.registry(), token).unwrap();
-        let send_thread = SendThread::new(poll.registry().try_clone().unwrap());
         let mut rig = Rig {
-            clients: Clients::new(listener, send_thread, files_max),
+            clients: Clients::new(listener, poll.registry().try_clone().unwrap(), files_max),
             poll,
             port: Record::default(),
         };

@@ -120,7 +120,7 @@ impl Connection {
             .as_ref()
             .map_or(scratch.len(), |frame| frame.capacity() - frame.len());
         let result = match large_frame {
-            Some(frame) => rustix::io::read(&*self.stream.socket, spare_capacity(frame))
+            Some(frame) => rustix::io::read(&self.stream.socket, spare_capacity(frame))
                 .map_err(io::Error::from),
             None => self.stream.read(scratch),
         };

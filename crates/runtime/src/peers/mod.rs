@@ -15,7 +15,7 @@ pub(crate) use connection::socket_for;
 use crate::driver::Source;
 use crate::listener::Listener;
 use crate::lobby::Lobby;
-use crate::send_thread::SendThread;
+use crate::readiness::INTEREST;
 use crate::stream::Stream;
 use crate::tls::{PeerSettings, PeerTls};
 use connection::{Connection, End};
@@ -29,7 +29,6 @@ use socket2::SockRef;
 use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::net::IpAddr;
-use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 use wire::{Item, WireError};
@@ -62,7 +61,7 @@ const COMPLAINT_INTERVAL: Duration = Duration::from_secs(5);
 pub struct Peers {
     pub listener: Listener,
     pub tls: Option<PeerTls>,
-    send_thread: Rc<SendThread>,
+    registry: mio::Registry,
     own_ip: IpAddr,
     addr: Addr,
     timing: Timing,
@@ -98,7 +97,7 @@ struct Dial {
 impl Peers {
     pub fn new(
         listener: Listener,
-        send_thread: Rc<SendThread>,
+        registry: mio::Registry,
         own_ip: IpAddr,
         addr: Addr,
         timing: Timing,
@@ -107,7 +106,7 @@ impl Peers {
         Peers {
             listener,
             tls: None,
-            send_thread,
+            registry,
             own_ip,
             addr,
             timing,
@@ -454,14 +453,14 @@ impl Peers {
 
     fn adopt(
         &mut self,
-        socket: TcpStream,
+        mut socket: TcpStream,
         begin: impl FnOnce(&PeerSettings) -> io::Result<rustls::Connection>,
         now: Time,
     ) -> io::Result<usize> {
         let settings = self.tls.as_ref().map(PeerTls::settings);
         let session = settings.as_deref().map(begin).transpose()?;
         let token = Source::Peer(self.connections.vacant_key()).into();
-        let socket = self.send_thread.register(socket, token)?;
+        self.registry.register(&mut socket, token, INTEREST)?;
         let mut connection = Connection::new(Stream::new(socket, session), now);
         connection.trusted_under = settings;
         Ok(self.connections.insert(connection))
@@ -472,7 +471,7 @@ impl Peers {
     fn introduce(&mut self, key: usize, peer: Addr, lane: Lane) -> io::Result<()> {
         let connection = &mut self.connections[key];
         let timeout = unacknowledged_max(lane, self.timing);
-        SockRef::from(&*connection.stream.socket).set_tcp_user_timeout(Some(timeout))?;
+        SockRef::from(&connection.stream.socket).set_tcp_user_timeout(Some(timeout))?;
         (connection.peer, connection.lane) = (Some(peer), lane);
         wire::write_hello(lane, self.addr, &mut connection.queue.tail);
         self.routes.insert((peer, lane), key);

@@ -57,7 +57,7 @@ impl SendQueue {
             offered += slices[count].len();
             count += 1;
         }
-        let taken = stream.write(&slices[..count], self.chunks.as_slices().0)?;
+        let taken = stream.write(&slices[..count])?;
         self.advance(taken);
         Ok((offered, taken))
     }

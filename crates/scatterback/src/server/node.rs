@@ -15,8 +15,8 @@ use scatterback_protocol::{Addr, Time, Timing, disk};
 use scatterback_runtime::crowding::{self, Yielding};
 use scatterback_runtime::tls::Acceptor;
 use scatterback_runtime::{
-    DataDir, Driver, Inspector, Live, Notes, ReplicationThread, Shared, Spinning, allocator, clock,
-    hardware, keeper,
+    DataDir, Driver, Inspector, Live, Notes, PortThreads, ReplicationThread, Shared, Spinning,
+    allocator, clock, hardware, keeper,
 };
 use scatterback_workers::{self as workers, Limits, Pace};
 use std::path::{Path, PathBuf};
@@ -32,6 +32,13 @@ const CORES_FOR_THREE_THREADS: usize = 6;
 const JOB_BYTES_MIN: u64 = 512 << 20;
 /// It is at least as much as `--memory` up to this, which is enough for five million.
 const JOB_BYTES_AMPLE: u64 = 2 << 30;
+
+/// Beyond this, the serving thread is the limit.
+const PORT_THREADS_MAX: usize = 12;
+
+/// None is auto.
+#[derive(Clone, Copy)]
+struct PortThreadsFlag(Option<usize>);
 
 /// Lets a job's thread give the node a turn.
 struct JobWaker(Arc<OnceLock<Inspector<Node>>>);
@@ -114,8 +121,7 @@ pub struct Flags {
     /// Let clients use FLUSHALL and FLUSHDB
     #[arg(long)]
     allow_flush: bool,
-    /// Whether a busy node polls for requests instead of sleeping, and sends replies on a further
-    /// thread. With auto, it does so while some of its cores are idle
+    /// Whether a busy node polls for requests instead of sleeping. With auto, it does so while some of its cores are idle
     #[arg(long, default_value = "auto")]
     spin: Choice,
     /// The same as --spin off --replication-thread off
@@ -130,12 +136,20 @@ pub struct Flags {
     /// auto, it has one if it may use six cores
     #[arg(long, default_value = "auto")]
     answering_thread: Choice,
+    /// How many further threads read and write clients' sockets, and answer plain reads. With auto, a node
+    /// that has a replication thread uses as many as its load needs, up to what its cores allow
+    #[arg(long, value_name = "COUNT", default_value = "auto", value_parser = port_threads)]
+    port_threads: PortThreadsFlag,
     /// Do not start the watcher, a small process that reports this node's exit at once. After a
     /// crash, the node's keys then wait until its lease has run out
     #[arg(long)]
     no_watcher: bool,
     /// Give way to other processes, such as clients and coordinators, except while taking over
     /// slots. Send no pulse, and half as many beats. This is for test machines that run many nodes on each core
+    // It is off because a node without a pulse is missed after 350 ms and not 50, and because its clients wait behind
+    // any other busy process. Turn it on where nodes outnumber cores, as `local up` does. With 1,000 nodes on 32 cores,
+    // pulses alone took a tenth of the machine (journal/pulse.md), and without the lower priority, coordinators and
+    // heirs wait behind idle nodes (journal/bugs/thousand-on-one-machine.md, journal/upkeep.md).
     #[arg(long)]
     yield_cpu: bool,
     /// While the machine is busy, let messages gather for this long before each turn. This is for test
@@ -309,6 +323,12 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
             .is_ok_and(|cores| cores.get() >= CORES_FOR_THREE_THREADS),
         choice => choice == Choice::On,
     };
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let port_threads = match flags.port_threads.0 {
+        Some(count) => PortThreads::Always(count),
+        None if has_replication_thread => PortThreads::UpTo(port_threads_for(cores)),
+        None => PortThreads::Always(0),
+    };
     let spinning = match flags.spin {
         Choice::Auto if flags.no_spin => Spinning::Never,
         Choice::Auto if has_replication_thread => Spinning::OnOwnCores,
@@ -351,6 +371,7 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
     };
     let mut driver = driver
         .with_clients(flags.client_addr, |node| node.clients())?
+        .with_port_threads(port_threads, (listen, addr), peer_tls.as_ref(), spinning)
         .with_signals()?
         .with_tls(peer_tls.clone(), client_tls)
         .with_spinning(spinning)
@@ -420,6 +441,19 @@ fn nap(text: &str) -> Result<Duration, String> {
     let nap = flags::time(text).ok();
     (nap.filter(|it| it.as_millis() <= 10))
         .ok_or_else(|| "expected a time up to 10ms, such as 600us".into())
+}
+
+fn port_threads(text: &str) -> Result<PortThreadsFlag, String> {
+    match text.parse() {
+        Ok(count @ ..=64) => Ok(PortThreadsFlag(Some(count))),
+        _ if text == "auto" => Ok(PortThreadsFlag(None)),
+        _ => Err("expected auto, or a number up to 64".into()),
+    }
+}
+
+/// The serving, replication and answering threads and the disk's worker get a core each, unless there are few.
+fn port_threads_for(cores: usize) -> usize {
+    (cores.saturating_sub(4).clamp(3, PORT_THREADS_MAX)).min(cores.saturating_sub(1))
 }
 
 fn follow_coordinators(hosts: &[Host], node: &Inspector<Node>) {

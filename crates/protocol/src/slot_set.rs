@@ -1,8 +1,9 @@
 //! A set of slots, one bit each.
 
-use scatterback_protocol::slot::SLOT_COUNT;
-use scatterback_protocol::{Slot, SlotRange};
+use crate::slot::SLOT_COUNT;
+use crate::{Slot, SlotRange};
 
+#[derive(PartialEq, Eq)]
 pub struct SlotSet(Box<[u64; SLOT_COUNT / 64]>);
 
 impl Default for SlotSet {
@@ -12,11 +13,19 @@ impl Default for SlotSet {
 }
 
 impl SlotSet {
+    #[inline]
     pub fn contains(&self, slot: Slot) -> bool {
         self.0[slot.index() / 64] & 1 << (slot.index() % 64) != 0
     }
 
-    pub fn len(&self) -> usize {
+    /// It writes nothing if they are the same, so other cores keep their copies.
+    pub fn follow(&mut self, other: &SlotSet) {
+        if self != other {
+            *self.0 = *other.0;
+        }
+    }
+
+    pub fn count(&self) -> usize {
         self.0.iter().map(|word| word.count_ones() as usize).sum()
     }
 

@@ -1,0 +1,262 @@
+//! The serving thread's side of its port threads: lending them sockets, and taking those back.
+
+use super::port_thread::{Inbox, Order, PortThread, Report, Setting};
+use super::staffing::{PortThreads, Reading, Staffing};
+use super::{Clients, INTEREST};
+use crate::clock;
+use crate::cores::{Cores, Spinning};
+use crate::driver::Source;
+use crate::mailbox::Mailbox;
+use mio::{Token, Waker};
+use rustix::event::epoll::{self, EventData, EventFlags};
+use scatterback_protocol::Time;
+use scatterback_protocol::machine::{ClientId, ClientPort};
+use scatterback_protocol::side::{Handout, Lender, Parcel, Relayed};
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+/// Lending a connection and taking it back costs as much as a few requests, and many connections make only one.
+const CALM_REPLIES_MIN: u8 = 4;
+/// For a change in the number of threads.
+const MOVES_PER_TURN_MAX: usize = 16;
+/// A port thread that is further behind loses the connections that have more to send.
+const ORDERED_BYTES_MAX: usize = 8 << 20;
+/// The rest of the port threads' input waits for the next turn.
+const RELAYS_PER_TURN_MAX: usize = 1024;
+
+pub struct Ports {
+    setting: Setting,
+    inbox: Arc<Inbox>,
+    /// They are started when first needed, and the first few are at work.
+    threads: Vec<Post>,
+    staffing: Staffing,
+    cores: Cores,
+    /// The thread that got the last connection.
+    last: usize,
+    /// How many reads the serving thread has made itself.
+    pub own_reads: u64,
+    reports: Vec<Report>,
+    input: VecDeque<Parcel<Relayed>>,
+    /// The connections that have asked to be taken back, and those that are to go to another thread.
+    leaving: Vec<usize>,
+    to_move: Vec<usize>,
+}
+
+/// A port thread, with what it is to be given at the end of this turn.
+struct Post {
+    thread: PortThread,
+    orders: Vec<Order>,
+    replies: Parcel<Handout>,
+}
+
+impl Ports {
+    pub fn new(allowed: PortThreads, setting: Setting, waker: Arc<Waker>) -> Ports {
+        let (mail, bytes) = (Mailbox::new(), AtomicUsize::new(0));
+        mail.wake_with(waker);
+        Ports {
+            setting,
+            inbox: Arc::new(Inbox { mail, bytes }),
+            threads: Vec::new(),
+            staffing: Staffing::new(allowed),
+            cores: Cores::for_spinning(Spinning::OnOwnCores).unwrap_or_default(),
+            last: 0,
+            own_reads: 0,
+            reports: Vec::new(),
+            input: VecDeque::new(),
+            leaving: Vec::new(),
+            to_move: Vec::new(),
+        }
+    }
+
+    pub fn mailbox(&self) -> &Mailbox<Report> {
+        &self.inbox.mail
+    }
+
+    /// Gives the threads their orders, and returns whether another turn is due.
+    pub fn flush(&mut self) -> bool {
+        self.threads.iter_mut().for_each(Post::flush);
+        !(self.input.is_empty() && self.leaving.is_empty() && self.to_move.is_empty())
+    }
+
+    fn take_reports(&mut self, lender: &mut dyn Lender) {
+        self.inbox.mail.take(&mut self.reports);
+        for report in self.reports.drain(..) {
+            match report {
+                Report::Input(parcel) => self.input.push_back(parcel),
+                Report::Answered(answered) => lender.count(answered),
+                Report::Leaving(key) => self.leaving.push(key),
+            }
+        }
+    }
+
+    /// Returns whether the number at work has changed.
+    fn review(&mut self, now: Time, lender: &mut dyn Lender) -> bool {
+        let loads = || self.threads.iter().map(|it| it.thread.load());
+        let reading = Reading {
+            at: now,
+            busy: Duration::from_nanos(loads().map(|it| it.busy_ns.load(Relaxed)).sum()),
+            reads: self.own_reads + loads().map(|it| it.reads.load(Relaxed)).sum::<u64>(),
+        };
+        let mut wanted = self.staffing.review(reading, || self.cores.are_spare(now));
+        while self.threads.len() < wanted {
+            match PortThread::start(
+                lender.new_side_port(),
+                self.setting.clone(),
+                self.inbox.clone(),
+            ) {
+                Ok(thread) => self.threads.push(Post {
+                    thread,
+                    orders: Vec::new(),
+                    replies: Parcel::default(),
+                }),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot start another port thread");
+                    wanted = self.threads.len();
+                    self.staffing.allowed = PortThreads::UpTo(wanted);
+                }
+            }
+        }
+        let has_changed = std::mem::replace(&mut self.staffing.at_work, wanted) != wanted;
+        if has_changed {
+            tracing::debug!(wanted, "port threads");
+            (self.threads[..wanted].iter_mut())
+                .for_each(|it| it.orders.push(Order::SetCompany(wanted)));
+        }
+        has_changed
+    }
+}
+
+impl Post {
+    fn flush(&mut self) {
+        if !self.replies.is_empty() {
+            self.orders.push(Order::Send(self.replies.take()));
+        }
+        self.thread.give(&mut self.orders);
+    }
+}
+
+impl Clients {
+    /// Gives the port what the port threads have read, and returns whether there was any.
+    pub(super) fn receive_relayed(&mut self, now: Time, port: &mut dyn ClientPort) -> bool {
+        let Some(ports) = &mut self.ports else {
+            return false;
+        };
+        if ports.staffing.is_due(now) && ports.review(now, lender(port)) {
+            ports.to_move = self.sockets.lent_keys().collect();
+        }
+        ports.take_reports(lender(port));
+        let mut relays = 0;
+        while let Some(mut parcel) = ports.input.pop_front_if(|_| relays < RELAYS_PER_TURN_MAX) {
+            ports.inbox.bytes.fetch_sub(parcel.bytes.len(), Relaxed);
+            let now = clock::now();
+            while let Some((client, bytes, relayed)) = parcel.pop() {
+                relays += 1;
+                port.receive_dated(client, bytes, self.almanac.dated(relayed, now));
+                if !lender(port).is_calm(client) {
+                    ports.leaving.push(client.0);
+                }
+            }
+        }
+        let moving = ports
+            .to_move
+            .split_off(ports.to_move.len().saturating_sub(MOVES_PER_TURN_MAX));
+        for key in std::mem::take(&mut ports.leaving) {
+            self.take_back(key, port);
+        }
+        for key in moving {
+            if self.take_back(key, port) {
+                self.sockets[key].calm_replies = CALM_REPLIES_MIN;
+            }
+        }
+        relays > 0
+    }
+
+    /// For a connection that the port has news of.
+    #[inline]
+    pub(super) fn hand_out(
+        &mut self,
+        key: usize,
+        thread: usize,
+        port: &mut dyn ClientPort,
+    ) -> bool {
+        let post = &mut self.ports.as_mut().expect("it has lent one").threads[thread];
+        let lender = lender(port);
+        if lender.is_calm(ClientId(key))
+            && post.thread.ordered_bytes() + post.replies.bytes.len() < ORDERED_BYTES_MAX
+        {
+            return lender.hand_out(ClientId(key), &mut post.replies);
+        }
+        self.take_back(key, port)
+    }
+
+    /// For a socket that has been sent all of its replies.
+    #[inline]
+    pub(super) fn consider_lending(&mut self, key: usize, port: &mut dyn ClientPort) -> bool {
+        let Some(ports) = self.ports.as_mut().filter(|it| it.staffing.at_work > 0) else {
+            return false;
+        };
+        let (socket, lender) = (&mut self.sockets[key], lender(port));
+        let is_calm = socket.bytes_as_stranger.is_none()
+            && !(socket.broken || socket.readiness.ending || socket.readiness.full)
+            && lender.is_calm(ClientId(key));
+        socket.calm_replies = if is_calm {
+            socket.calm_replies.saturating_add(1)
+        } else {
+            0
+        };
+        if socket.calm_replies < CALM_REPLIES_MIN || socket.readiness.readable || socket.in_to_read
+        {
+            return false;
+        }
+        // This thread still hears of the close (rule: no-late-writes).
+        let data = EventData::new_u64(Token::from(Source::Client(key)).0 as u64);
+        let only_hang_ups = EventFlags::RDHUP | EventFlags::ET;
+        if epoll::modify(&self.registry, &socket.stream.socket, data, only_hang_ups).is_err() {
+            return false;
+        }
+        ports.last = (ports.last + 1) % ports.staffing.at_work;
+        let (socket, handout) = (
+            self.sockets.lend(key, ports.last),
+            lender.lend(ClientId(key)),
+        );
+        (ports.threads[ports.last].orders).push(Order::Lend(key, socket.into(), handout));
+        true
+    }
+
+    /// Returns false if it is not lent. Its input that the port has yet to get counts as unread, since the port may be
+    /// polled before closes are next looked for (rule: no-late-writes).
+    pub(super) fn take_back(&mut self, key: usize, port: &mut dyn ClientPort) -> bool {
+        let Some((thread, ports)) = self.sockets.borrower(key).zip(self.ports.as_mut()) else {
+            return false;
+        };
+        ports.threads[thread].flush();
+        let (mut socket, unsent) = ports.threads[thread].thread.take_back(key);
+        ports.take_reports(lender(port));
+        ports.leaving.retain(|&it| it != key);
+        for parcel in &mut ports.input {
+            parcel.extract(ClientId(key), |bytes, it| {
+                socket.relayed.push((bytes.into(), *it))
+            });
+        }
+        lender(port).take_back(ClientId(key), &unsent);
+        let date = (self.almanac).date(socket.arrival, socket.date, clock::now());
+        (socket.date, socket.calm_replies) = (date.unwrap_or(socket.date), 0);
+        // An event of the port thread's may have come too late.
+        socket.readiness.readable = true;
+        let token = Source::Client(key).into();
+        socket.broken |= (self.registry)
+            .reregister(&mut socket.stream.socket, token, INTEREST)
+            .is_err();
+        self.sockets.put_back(key, socket);
+        self.plan_read(key);
+        self.plan_write(key);
+        true
+    }
+}
+
+#[inline]
+fn lender(port: &mut dyn ClientPort) -> &mut dyn Lender {
+    port.lender().expect("a port that has threads can lend")
+}
