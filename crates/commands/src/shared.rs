@@ -99,6 +99,8 @@ pub struct Census {
     pub connections_ever: u64,
     pub connections_held: usize,
     pub requests: u64,
+    /// Those that side ports have answered.
+    pub side_requests: u64,
     pub writes_left_out: u64,
     pub buffer_bytes: usize,
     /// When a write was last refused for lack of memory.

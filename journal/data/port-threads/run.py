@@ -5,8 +5,10 @@ Usage: run.py PROGRAM MASTER_CORES OTHER_CORES CLIENT_CORES SLOTS FLAGS LOAD...
 PROGRAM is scatterback, or a Redis or Valkey server. Cores are as for taskset. Each LOAD is
 CONNECTIONS,DEPTH,READS[,RATE[,SIGNAL]]. DATA names the folder for the nodes' files, and SECS the length of a load.
 """
+import collections
 import contextlib
 import os
+import re
 import socket
 import subprocess
 import sys
@@ -35,8 +37,14 @@ def call(line: str) -> bytes:
     return b""
 
 
-def seconds_used(pid: int) -> float:
-    return sum(map(int, Path(f"/proc/{pid}/stat").read_text().rsplit(")")[1].split()[11:13])) / 100
+def reading(pid: int) -> collections.Counter[str]:
+    """For each kind of thread, the nanoseconds that it has run, and has waited for a core."""
+    sums: collections.Counter[str] = collections.Counter()
+    for task in Path(f"/proc/{pid}/task").iterdir():
+        name, (ran, waited, _) = (task / "comm").read_text()[:4], (task / "schedstat").read_text().split()
+        sums.update({name: int(ran), f"{name}-waits": int(waited)})
+    sums.update({"answered": int(it) * 10**6 for it in re.findall(rb"at_port_threads:(\d+)", call("INFO scatterback"))})
+    return sums
 
 
 with stack:
@@ -66,7 +74,7 @@ with stack:
     for load in loads:
         connections, depth, reads, rate, signal = [*load.split(","), 0, 0][:5]
         time.sleep(3 if signal else 0.4)
-        used, seconds = seconds_used(pid), float(os.environ.get("SECS", 2))
+        used, seconds = reading(pid), float(os.environ.get("SECS", 2))
         result = drive(nodes if signal else 1, min(threads, int(connections)), connections, depth, KEYS, reads, 0.99, seconds, rate,
                        pid if signal else 0, signal)
-        print(f"{load}: {result}", "" if signal else f"cores {(seconds_used(pid) - used) / seconds:.1f}", flush=True)
+        print(f"{load}: {result}", *(f"{name} {sum / 1e9 / seconds:.1f}" for name, sum in ({} if signal else reading(pid) - used).items() if sum > 5e7 * seconds), flush=True)

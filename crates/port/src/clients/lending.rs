@@ -65,6 +65,7 @@ impl Lending {
             shared.consents.add(answered.consents, answered.witnessed);
             for run in &answered.runs {
                 shared.census.requests += u64::from(run.requests);
+                shared.census.side_requests += u64::from(run.requests);
                 latencies.record(run.command, run.took, run.requests);
             }
             (answered.slots.iter()).for_each(|&(slot, count)| host.count_requests(slot, count));
