@@ -6,7 +6,7 @@ use scatterback_master::Master;
 use scatterback_port::Lending;
 use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::side::Permit;
-use scatterback_protocol::{Clock, ClusterId};
+use scatterback_protocol::{Clock, ClusterId, FeatureLevel};
 
 /// It must come after all else that a turn does, and before any of its messages leaves.
 #[inline]
@@ -45,7 +45,9 @@ fn permit(
         map_version: map.version,
         witnesses,
         clocks: [a?, b?, c?],
-        patience: master.patience_for_datagrams(now),
+        // An older juror may send its answer to another thread that has asked it.
+        patience: (master.patience_for_datagrams(now))
+            .filter(|_| map.feature_level >= FeatureLevel::HEAVY_LOADS),
         may_consent,
     })
 }

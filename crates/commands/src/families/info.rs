@@ -173,8 +173,15 @@ fn scatterback(request: &mut Request) -> Lines {
         "reads_witnessed",
         request.shared.consents.requests.to_string(),
     );
-    let at_side_ports = ("requests_at_port_threads", request.shared.census.side_requests.to_string());
-    let lines = request.host.info().into_iter().chain([witnessed, at_side_ports]);
+    let at_side_ports = (
+        "requests_at_port_threads",
+        request.shared.census.side_requests.to_string(),
+    );
+    let lines = request
+        .host
+        .info()
+        .into_iter()
+        .chain([witnessed, at_side_ports]);
     lines
         .map(|(name, value)| (name.to_owned(), value))
         .collect()

@@ -104,7 +104,7 @@ impl Rounds {
         };
         let ticket = Time(question.ticket);
         if (cluster, question.log) == (permit.cluster, permit.log)
-            && ticket <= self.asked
+            && self.owed.contains(&ticket)
             && let Some(place) =
                 (permit.witnesses.iter()).position(|it| it.incarnation == question.incarnation)
             && self.answers[place].is_none_or(|it| it.ticket < ticket)

@@ -18,7 +18,7 @@ use aws_lc_rs::hmac;
 use mio::net::UdpSocket;
 use mio::{Interest, Registry, Token};
 use scatterback_protocol::machine::Input;
-use scatterback_protocol::message::{Datagram, Lane, Message};
+use scatterback_protocol::message::{Datagram, Lane, Message, ToBackup, ToMaster};
 use scatterback_protocol::{Addr, ClusterId};
 use socket2::{Domain, SockRef, Socket, Type};
 use std::collections::HashMap;
@@ -35,8 +35,8 @@ pub struct Datagrams {
     addr: Addr,
     keyring: Option<Keyring>,
     pub is_readable: bool,
-    /// The peers whose questions the last turn read, and the sockets that those came from.
-    askers: Vec<(Addr, Addr)>,
+    /// The peers whose questions the last turn read, with their tickets, and the sockets that those came from.
+    askers: Vec<((Addr, Option<u64>), Addr)>,
     bytes: Vec<u8>,
     items: Vec<Item>,
 }
@@ -111,7 +111,7 @@ impl Datagrams {
                 continue;
             };
             if message.datagram() == Some(Datagram::Question) {
-                self.askers.push((from, source));
+                self.askers.push(((from, ticket_of(&message)), source));
             }
             inputs.push(Input::Message {
                 from,
@@ -124,8 +124,9 @@ impl Datagrams {
     /// One that cannot be signed or sent at once is lost.
     pub fn send(&mut self, to: Addr, cluster: ClusterId, message: Message) {
         let is_answer = message.datagram() == Some(Datagram::Answer);
-        let asker = self.askers.iter().rfind(|it| is_answer && it.0 == to);
-        let target = asker.map_or(to, |&(_, source)| source);
+        let asked = (to, ticket_of(&message));
+        let asker = self.askers.iter().position(|it| is_answer && it.0 == asked);
+        let target = asker.map_or(to, |it| self.askers[it].1);
         self.bytes.clear();
         let lane = match message.datagram() {
             Some(Datagram::Pulse) => Lane::Bulk,
@@ -166,6 +167,15 @@ impl Datagrams {
     }
 }
 
+/// Several threads of one master may be asking at once.
+fn ticket_of(message: &Message) -> Option<u64> {
+    match message {
+        Message::Backup(ToBackup::Confirm(question))
+        | Message::Master(ToMaster::Confirmed { question, .. }) => Some(question.ticket),
+        _ => None,
+    }
+}
+
 impl Keyring {
     /// Both ends of a session that has finished its handshake get the same key.
     pub fn add(&self, peer: Addr, session: &rustls::Connection) -> Option<Key> {
@@ -195,7 +205,6 @@ mod tests {
     use super::*;
     use scatterback_protocol::LogId;
     use scatterback_protocol::lease::Confirm;
-    use scatterback_protocol::message::{ToBackup, ToMaster};
     use scatterback_protocol::pulse::PulseMessage;
 
     const CLUSTER: ClusterId = ClusterId(7);
@@ -240,7 +249,12 @@ mod tests {
         let (mut port, mut backup) = (socket(None, None), socket(None, None));
         let mut thread = socket(Some(port.addr), None);
         thread.send(backup.addr, CLUSTER, ToBackup::Confirm(QUESTION).into());
-        assert_eq!(senders(&mut backup), [port.addr]);
+        let later = Confirm {
+            ticket: 4,
+            ..QUESTION
+        };
+        port.send(backup.addr, CLUSTER, ToBackup::Confirm(later).into());
+        assert_eq!(senders(&mut backup), [port.addr; 2]);
         let (question, clock) = (QUESTION, 4);
         backup.send(
             port.addr,
