@@ -122,6 +122,7 @@ master's keys waited until its whole log had been replayed.
 - [long-strings.md](long-strings.md): strings of 64 MiB as collections of chunks
 - [consumer-groups.md](consumer-groups.md): a group's state as further items of its stream
 - [uniques-and-places.md](uniques-and-places.md): HyperLogLogs and the geo commands
+- [confined-scripts.md](confined-scripts.md): a proof that lets a pipeline's scripts go side by side, and batches from a whole read
 - [scripts.md](scripts.md): why Lua scripts run in an interpreter of our own
 - [functions.md](functions.md): keeping libraries in the map, and running a library's body for each call
 - [publishing.md](publishing.md): how a message finds its subscribers without going to every node
@@ -154,6 +155,7 @@ master's keys waited until its whole log had been replayed.
 - [replication-thread.md](replication-thread.md): taking replication off the thread that serves reads
 - [slowest-writes.md](slowest-writes.md): what the slowest writes waited for, why one sync is in flight at a time, and disk wear
 - [epoll-or-io-uring.md](epoll-or-io-uring.md): why io_uring was built, measured and removed
+- [narrow-links.md](narrow-links.md): links that drop only large packets, and why the detours stay
 - [peer-connections.md](peer-connections.md): reconnecting after a partition, bulk data, and the cost of idle nodes
 - [tls.md](tls.md): what TLS costs, and how it was made cheap
 

@@ -112,7 +112,7 @@ impl Lender for Clients {
         self.lending.lent -= 1;
         let counted = &mut self.shared.stats.output_bytes;
         *counted = counted.saturating_sub(unsent.len() as u64);
-        self.update(client, |it| it.take_back(unsent));
+        self.has_news |= self.update(client, |it| it.take_back(unsent));
     }
 
     fn count(&mut self, answered: Answered) {
