@@ -95,7 +95,7 @@ pub fn dial(own_ip: IpAddr, to: Addr, is_narrow: bool) -> io::Result<TcpStream> 
 
 impl Connection {
     pub fn new(stream: Stream, now: Time) -> Connection {
-        let segment_bytes = SockRef::from(&*stream.socket).tcp_mss();
+        let segment_bytes = SockRef::from(&stream.socket).tcp_mss();
         Connection {
             is_narrow: segment_bytes.is_ok_and(|it| it <= narrow::SEGMENT_BYTES),
             stream,

@@ -87,15 +87,14 @@ impl PortThread {
                 self.tickets.insert(question.ticket);
             }
             let (from, to) = (self.id, id_of(to));
-            network.send(
-                cx,
-                Packet {
-                    from,
-                    to,
-                    cluster,
-                    message,
-                },
-            );
+            let packet = Packet {
+                from,
+                to,
+                cluster,
+                message,
+            };
+            cx.observer.process_sends(cx.now, &packet);
+            network.transmit(cx, Box::new(packet));
         }
         due
     }
