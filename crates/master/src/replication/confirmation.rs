@@ -309,9 +309,12 @@ impl Confirmations {
         (patience.clamp(self.timing.confirmation(), self.timing.silence())).max(self.least_patience)
     }
 
-    /// The same, if all backups answer datagrams in time.
-    pub fn patience_for_datagrams(&self, now: Time) -> Option<Duration> {
-        let mut backups = self.witnesses.iter().filter(|it| it.is_backup);
+    /// The same, if all of these answer datagrams in time.
+    pub fn patience_for_datagrams(&self, asked: [BackupId; COPIES], now: Time) -> Option<Duration> {
+        let mut backups = self
+            .witnesses
+            .iter()
+            .filter(|it| asked.contains(&it.backup));
         (backups.all(|it| it.line.answers_datagrams && !it.is_late)).then(|| self.patience(now))
     }
 

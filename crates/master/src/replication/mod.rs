@@ -146,7 +146,9 @@ impl Replication {
     }
 
     pub fn patience_for_datagrams(&self, now: Time) -> Option<Duration> {
-        self.chain.confirmations().patience_for_datagrams(now)
+        self.chain
+            .confirmations()
+            .patience_for_datagrams(self.witnesses()?, now)
     }
 
     pub fn answers(&self) -> Answers {

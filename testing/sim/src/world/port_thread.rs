@@ -76,7 +76,7 @@ impl PortThread {
     }
 
     /// Returns when it is next due, by the node's clock.
-    pub fn poll(&mut self, cx: &mut Context, network: &mut Network, now: Time) -> Time {
+    pub(super) fn poll(&mut self, cx: &mut Context, network: &mut Network, now: Time) -> Time {
         for (cluster, message) in self.answers.drain(..) {
             self.port.hear(now, cluster, message);
         }

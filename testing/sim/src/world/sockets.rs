@@ -90,7 +90,8 @@ impl Socket {
 
     /// At times it takes only a part of what has arrived. The node's clock shows that `reading`.
     fn read(&mut self, cx: &mut Context, reading: Time) -> (Vec<u8>, Read) {
-        let length = match cx.rng.one_in(16) {
+        // A script must be able to count on the side port, which passes on any part of a request.
+        let length = match (!self.is_lent || cx.setup.wide) && cx.rng.one_in(16) {
             true => cx.rng.usize(1..=self.unread.len()),
             false => self.unread.len(),
         };

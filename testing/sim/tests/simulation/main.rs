@@ -59,6 +59,7 @@ mod salvage;
 mod saturated;
 mod scars;
 mod second_ends;
+mod side_ports;
 mod slow_links;
 mod stage;
 mod standing_heirs;

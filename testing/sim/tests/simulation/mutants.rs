@@ -5,8 +5,8 @@ use crate::stage::{threads, try_play, without_spares};
 use crate::{
     circles, clocks, commits, cuts, dates, ends, events, exits, functions, handovers,
     hidden_pauses, jobs, juries, late, limits, losses, messages, old_stores, on_demand, pulses,
-    racks, room, salvage, scars, second_ends, steady_time, stranded, torn, trades, witnesses,
-    woken,
+    racks, room, salvage, scars, second_ends, side_ports, steady_time, stranded, torn, trades,
+    witnesses, woken,
 };
 use scatterback_probes::Mutant;
 use scatterback_sim::{Failure, Promise, Setup, Sweep, World, run_seed};
@@ -20,6 +20,9 @@ type Script = (fn(u64) -> Setup, fn(&mut World));
 /// For the mutants that chance takes too long to expose. Each script is also a test by itself.
 fn script(mutant: Mutant) -> Option<Script> {
     use Mutant::*;
+    if let Some(script) = script_for_side_ports(mutant) {
+        return Some((side_ports::setup, script));
+    }
     let script = match mutant {
         ReadWithoutLease | NoWaitForLease => races::master_wrongly_declared_dead_is_asked_at_once,
         ReadUnconfirmed | SealedBackupConfirms => {
@@ -455,6 +458,21 @@ fn script_for_witnesses(mutant: Mutant) -> Option<fn(&mut World)> {
         WitnessesOfOldestHead => witnesses::end_is_the_newer_of_two_heads,
         WitnessClocksIgnored => witnesses::key_expires_in_a_hidden_pause,
         ConfirmIgnoresCorrection => witnesses::clock_is_corrected_before_a_witness_answers,
+        _ => return None,
+    })
+}
+
+fn script_for_side_ports(mutant: Mutant) -> Option<fn(&mut World)> {
+    use Mutant::*;
+    Some(match mutant {
+        SidePortUsesOldAnswers => side_ports::all_witnesses_are_sealed,
+        SidePortHearsTwo => side_ports::one_witness_is_sealed,
+        SidePortIgnoresClocks => side_ports::key_expires_in_a_hidden_pause,
+        SidePortShowsUnsaved => side_ports::write_is_not_saved,
+        SidePortExpiresKeys => side_ports::expiry_is_not_saved,
+        SidePortPassesOwnWrite => side_ports::read_follows_its_own_write,
+        SidePortServesAnySlot => side_ports::slot_is_anothers,
+        SidePortReadsUnsettled => side_ports::heir_has_yet_to_replay,
         _ => return None,
     })
 }
