@@ -154,7 +154,8 @@ impl Rounds {
         };
         self.rests_until = now + pauses.pause(self.debt / ROUNDS_PER_SETBACK);
         self.debt = (self.debt + ROUNDS_PER_SETBACK).min(10 * ROUNDS_PER_SETBACK);
-        (self.answers, self.owed) = Default::default();
+        // The master may have other witnesses by then.
+        self.follow(None);
     }
 
     fn patience(&self) -> Duration {
