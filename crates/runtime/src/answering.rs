@@ -1,7 +1,7 @@
 //! The *answering thread*, which does nothing but tell masters and clients that a log is not sealed here.
 //!
-//! A busy node gets three such questions for each read that it serves. Without them, the replication thread has
-//! the time to ask the serving thread's own (journal/upkeep.md). The two threads share the backup half, and each
+//! A busy node gets three such questions for each read that it serves. Here they wait behind no append and no
+//! disk (journal/port-threads.md). The two threads share the backup half, and each
 //! holds it only while it computes. So an answer is exactly what the one thread would have given.
 
 use crate::notes::Notes;

@@ -489,12 +489,8 @@ impl<M: Machine> Driver<M> {
             pulse.give(*order);
         }
         let cluster = self.machine.cluster();
-        // A serving thread without a socket has the replication thread ask its questions.
-        let hands_on = self.datagrams.is_none() && matches!(self.network, Network::Serving(_));
-        let is_datagram = |(_, it): &mut (Addr, Message)| !hands_on && it.datagram().is_some();
-        let own = self.outbox.messages.extract_if(.., is_datagram);
-        let own = own.map(|(to, message)| (to, cluster, message));
-        for (to, cluster, message) in self.network.take_datagrams().chain(own) {
+        let is_datagram = |(_, it): &mut (Addr, Message)| it.datagram().is_some();
+        for (to, message) in self.outbox.messages.extract_if(.., is_datagram) {
             if let Some(datagrams) = &mut self.datagrams {
                 datagrams.send(to, cluster, message);
             }

@@ -185,15 +185,6 @@ impl Network {
         }
     }
 
-    /// Those that the serving thread has handed on.
-    pub fn take_datagrams(&mut self) -> impl Iterator<Item = (Addr, ClusterId, Message)> {
-        let unsent = match self {
-            Network::Replicating(_, end) => Some(&mut end.unsent),
-            _ => None,
-        };
-        (unsent.into_iter()).flat_map(|it| it.extract_if(.., |it| it.2.datagram().is_some()))
-    }
-
     /// Sends the urgent messages, and queues the others.
     pub fn send(
         &mut self,

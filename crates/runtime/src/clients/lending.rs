@@ -23,6 +23,9 @@ const CALM_REPLIES_MIN: u8 = 4;
 const MOVES_PER_TURN_MAX: usize = 16;
 /// A port thread that is further behind loses the connections that have more to send.
 const ORDERED_BYTES_MAX: usize = 8 << 20;
+/// A port thread that takes no turn for this long loses its connections. If it stands still with its desk locked, so
+/// does the serving thread then, and the node is declared dead.
+const ROLL_CALL: Duration = Duration::from_millis(100);
 /// The rest of the port threads' input waits for the next turn.
 const RELAYS_PER_TURN_MAX: usize = 1024;
 
@@ -33,6 +36,7 @@ pub struct Ports {
     threads: Vec<Post>,
     staffing: Staffing,
     cores: Cores,
+    roll_call_at: Time,
     /// The thread that got the last connection.
     last: usize,
     /// How many reads the serving thread has made itself.
@@ -49,6 +53,10 @@ struct Post {
     thread: PortThread,
     orders: Vec<Order>,
     replies: Parcel<Handout>,
+    guests: usize,
+    /// Its load at the last roll call, if it was to take a turn then.
+    called: Option<u64>,
+    is_stuck: bool,
 }
 
 impl Ports {
@@ -61,6 +69,7 @@ impl Ports {
             threads: Vec::new(),
             staffing: Staffing::new(allowed),
             cores: Cores::for_spinning(Spinning::OnOwnCores).unwrap_or_default(),
+            roll_call_at: Time(0),
             last: 0,
             own_reads: 0,
             reports: Vec::new(),
@@ -91,6 +100,18 @@ impl Ports {
         }
     }
 
+    /// Returns whether a thread that has connections is stuck.
+    fn call_roll(&mut self, now: Time) -> bool {
+        self.roll_call_at = now + ROLL_CALL;
+        for post in &mut self.threads {
+            let busy_ns = post.thread.load().busy_ns.load(Relaxed);
+            post.is_stuck = post.called == Some(busy_ns);
+            post.called = (post.guests > 0 || post.is_stuck).then_some(busy_ns);
+            post.called.inspect(|_| post.thread.nudge());
+        }
+        self.threads.iter().any(|it| it.is_stuck && it.guests > 0)
+    }
+
     /// Returns whether the number at work has changed.
     fn review(&mut self, now: Time, lender: &mut dyn Lender) -> bool {
         let loads = || self.threads.iter().map(|it| it.thread.load());
@@ -110,6 +131,9 @@ impl Ports {
                     thread,
                     orders: Vec::new(),
                     replies: Parcel::default(),
+                    guests: 0,
+                    called: None,
+                    is_stuck: false,
                 }),
                 Err(error) => {
                     tracing::warn!(%error, "cannot start another port thread");
@@ -144,7 +168,11 @@ impl Clients {
             return false;
         };
         if ports.staffing.is_due(now) && ports.review(now, lender(port)) {
-            ports.to_move = self.sockets.lent_keys().collect();
+            ports.to_move = self.sockets.lent_keys(|_| true).collect();
+        }
+        if now >= ports.roll_call_at && ports.call_roll(now) {
+            let stuck = self.sockets.lent_keys(|it| ports.threads[it].is_stuck);
+            ports.to_move.extend(stuck);
         }
         ports.take_reports(lender(port));
         let mut relays = 0;
@@ -210,13 +238,17 @@ impl Clients {
         {
             return false;
         }
+        ports.last = (ports.last + 1) % ports.staffing.at_work;
+        if ports.threads[ports.last].is_stuck {
+            return false;
+        }
         // This thread still hears of the close (rule: no-late-writes).
         let data = EventData::new_u64(Token::from(Source::Client(key)).0 as u64);
         let only_hang_ups = EventFlags::RDHUP | EventFlags::ET;
         if epoll::modify(&self.registry, &socket.stream.socket, data, only_hang_ups).is_err() {
             return false;
         }
-        ports.last = (ports.last + 1) % ports.staffing.at_work;
+        ports.threads[ports.last].guests += 1;
         let (socket, handout) = (
             self.sockets.lend(key, ports.last),
             lender.lend(ClientId(key)),
@@ -231,6 +263,7 @@ impl Clients {
         let Some((thread, ports)) = self.sockets.borrower(key).zip(self.ports.as_mut()) else {
             return false;
         };
+        ports.threads[thread].guests -= 1;
         ports.threads[thread].flush();
         let (mut socket, unsent) = ports.threads[thread].thread.take_back(key);
         ports.take_reports(lender(port));

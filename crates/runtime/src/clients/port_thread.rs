@@ -172,6 +172,11 @@ impl PortThread {
         &self.common.load
     }
 
+    /// Has it take a turn, which adds to its load.
+    pub fn nudge(&self) {
+        self.common.orders.ring();
+    }
+
     /// The replies that it has been given, and has yet to look at.
     pub fn ordered_bytes(&self) -> usize {
         self.common.ordered_bytes.load(Relaxed)
@@ -389,7 +394,13 @@ impl Desk {
 }
 
 impl Runner {
-    fn run(mut self) {
+    /// A panic on any thread ends the node.
+    fn run(self) {
+        let work = std::panic::AssertUnwindSafe(|| self.work());
+        std::panic::catch_unwind(work).unwrap_or_else(|_| std::process::abort())
+    }
+
+    fn work(mut self) {
         let mut due = Time(0);
         loop {
             self.wait_until(due);

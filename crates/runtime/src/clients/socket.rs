@@ -127,8 +127,10 @@ impl Sockets {
         }
     }
 
-    pub fn lent_keys(&self) -> impl Iterator<Item = usize> {
-        (self.0.iter()).filter_map(|(key, it)| matches!(it, Place::Lent(_)).then_some(key))
+    /// Those that these port threads have.
+    pub fn lent_keys(&self, is_meant: impl Fn(usize) -> bool) -> impl Iterator<Item = usize> {
+        let is_lent = move |it: &Place| matches!(*it, Place::Lent(thread) if is_meant(thread));
+        (self.0.iter()).filter_map(move |(key, it)| is_lent(it).then_some(key))
     }
 
     pub fn lend(&mut self, key: usize, thread: usize) -> Socket {

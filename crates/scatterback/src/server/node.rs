@@ -131,8 +131,7 @@ pub struct Flags {
     /// it has one if the node may use four cores. Turn it off where several nodes share their cores
     #[arg(long, default_value = "auto")]
     replication_thread: Choice,
-    /// Whether a node with a replication thread has another that confirms other nodes' reads. The
-    /// replication thread then asks for the confirmations of this node's. With
+    /// Whether a node with a replication thread has another that confirms other nodes' reads. With
     /// auto, it has one if it may use six cores
     #[arg(long, default_value = "auto")]
     answering_thread: Choice,
@@ -349,8 +348,7 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         let thread = ReplicationThread::start(move || {
             let driver = Driver::new(backup, listen, addr, timing)?.with_disk(folder);
             let driver = match has_answering_thread {
-                // It has the time to ask the serving thread's questions.
-                true => driver.with_datagrams(any_port, addr, tls.as_ref()),
+                true => driver,
                 false => with_its_own(driver),
             };
             Ok(driver.with_tls(tls, None).with_spinning(spinning))
@@ -358,10 +356,8 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         if has_answering_thread {
             let equip = move |driver| with_questions(driver).with_spinning(spinning);
             thread.add_answering(for_answering, timing, equip)?;
-            Driver::beside(node, thread, timing)?
-        } else {
-            Driver::beside(node, thread, timing)?.with_datagrams(any_port, addr, peer_tls.as_ref())
         }
+        Driver::beside(node, thread, timing)?.with_datagrams(any_port, addr, peer_tls.as_ref())
     } else {
         Driver::new(node, listen, addr, timing)?
             .with_disk(folder)
