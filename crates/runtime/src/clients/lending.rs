@@ -21,6 +21,8 @@ use std::time::Duration;
 const CALM_REPLIES_MIN: u8 = 4;
 /// For a change in the number of threads.
 const MOVES_PER_TURN_MAX: usize = 16;
+/// For the connections that have asked. Those that have hung up cannot wait.
+const LEAVES_PER_TURN_MAX: usize = 128;
 /// A port thread that is further behind loses the connections that have more to send.
 const ORDERED_BYTES_MAX: usize = 8 << 20;
 /// A port thread that takes no turn for this long loses its connections. If it stands still with its desk locked, so
@@ -187,10 +189,12 @@ impl Clients {
                 }
             }
         }
+        let leaving =
+            (ports.leaving).split_off(ports.leaving.len().saturating_sub(LEAVES_PER_TURN_MAX));
         let moving = ports
             .to_move
             .split_off(ports.to_move.len().saturating_sub(MOVES_PER_TURN_MAX));
-        for key in std::mem::take(&mut ports.leaving) {
+        for key in leaving {
             self.take_back(key, port);
         }
         for key in moving {
@@ -267,7 +271,6 @@ impl Clients {
         ports.threads[thread].flush();
         let (mut socket, unsent) = ports.threads[thread].thread.take_back(key);
         ports.take_reports(lender(port));
-        ports.leaving.retain(|&it| it != key);
         for parcel in &mut ports.input {
             parcel.extract(ClientId(key), |bytes, it| {
                 socket.relayed.push((bytes.into(), *it))

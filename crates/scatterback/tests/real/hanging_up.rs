@@ -114,7 +114,7 @@ fn a_client_that_writes_all_before_it_reads_gets_through_a_stall() {
 }
 
 /// A pause ends well within the lease. Nothing is sent before every thread of the node has stopped.
-fn while_paused(cluster: &Cluster, node: &str, during: impl FnOnce()) {
+pub fn while_paused(cluster: &Cluster, node: &str, during: impl FnOnce()) {
     cluster.pause(node).unwrap();
     let tasks = format!("/proc/{}/task", cluster.pid_of(node).unwrap().as_raw_pid());
     eventually("the node has stopped", || {

@@ -20,6 +20,7 @@ mod narrow_links;
 mod operations;
 mod overload;
 mod page;
+mod port_threads;
 mod program;
 mod proxy;
 mod pulses;

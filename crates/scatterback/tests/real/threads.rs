@@ -29,6 +29,17 @@ impl StoppedThread {
         }
         StoppedThread(id)
     }
+
+    /// Whether it was waiting for events.
+    pub fn is_in_poll(&self, pid: u32) -> bool {
+        let call = fs::read_to_string(format!("/proc/{pid}/task/{}/syscall", self.0)).unwrap();
+        let call = call.split(' ').next().unwrap().parse();
+        #[cfg(target_arch = "x86_64")]
+        if call == Ok(libc::SYS_epoll_wait) {
+            return true;
+        }
+        call == Ok(libc::SYS_epoll_pwait)
+    }
 }
 
 impl Drop for StoppedThread {
