@@ -33,7 +33,8 @@ impl Scene {
         let mut secured = Secured::new(Settings {
             tls,
             auth: false,
-            rebalance: false,
+            // The node gets its slots back after its restart.
+            rebalance: true,
             failure_timeout: Duration::from_secs(10),
             ..Secured::settings()
         });
