@@ -1,5 +1,7 @@
 //! The messages for this node's subscribers: which of them to take, and whether they are in order.
 
+use super::counts::Counts;
+use super::lobby::Lobby;
 use super::order::Deliveries;
 use super::peers::{Members, Peers};
 use super::publication::{Publication, Stamp};
@@ -18,8 +20,10 @@ const RESENT_MAX: usize = 1 << 14;
 
 #[derive(Default)]
 pub struct Inbox {
+    pub lobby: Lobby,
+    /// Those that have left the lobby.
     messages: VecDeque<Publication>,
-    pub bytes: usize,
+    bytes: usize,
     /// For the first of those, what is to become of each. That is judged when it arrives,
     /// since a wait here changes no order.
     verdicts: VecDeque<Verdict>,
@@ -48,13 +52,13 @@ struct Heard {
     died_at: Option<Time>,
     /// Later origins, that its heirs have sent.
     resent: BTreeSet<u64>,
+    counts: Counts,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Verdict {
-    InOrder,
-    Overtaken,
-    Repeat,
+#[derive(Clone, Copy)]
+pub struct Verdict {
+    pub is_overtaken: bool,
+    pub is_repeat: bool,
 }
 
 /// The roll calls by which proxies learn that this node has given them all earlier messages (rule: feeds-overlap).
@@ -66,15 +70,35 @@ struct CatchUp {
     done: u64,
     call: Option<RollCall>,
     next_at: Time,
-    /// Once all have answered, how many messages of the inbox came before that.
+    /// Once all have answered, the last ticket before that.
+    ticket: Option<u64>,
+    /// Once that has left the lobby, how many messages of the inbox come before.
     left: Option<usize>,
     has_progress: bool,
 }
 
 impl Inbox {
+    /// For a message that is published on this node.
     pub fn push(&mut self, publication: Publication) {
+        if let Some(publication) = self.lobby.enter(publication) {
+            self.append(publication);
+        }
+    }
+
+    fn append(&mut self, publication: Publication) {
         self.bytes += publication.footprint();
         self.messages.push_back(publication);
+    }
+
+    /// To be called when an offer has been taken or forgotten.
+    pub fn admit(&mut self) {
+        while let Some(messages) = self.lobby.leave() {
+            messages.into_iter().for_each(|it| self.append(it));
+        }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes + self.lobby.bytes
     }
 
     /// With no room for a message there is no time to match it either, so every subscriber to a
@@ -91,8 +115,15 @@ impl Inbox {
         &mut self.heard.entry(publisher).or_default().batch
     }
 
+    pub fn counts(&mut self, publisher: LogId) -> &mut Counts {
+        &mut self.heard.entry(publisher).or_default().counts
+    }
+
     pub fn note_death(&mut self, incarnation: LogId, now: Time) {
-        self.heard.entry(incarnation).or_default().died_at = Some(now);
+        let heard = self.heard.entry(incarnation).or_default();
+        (heard.died_at, heard.counts) = (Some(now), Counts::default());
+        self.lobby.forget(|sender, _| sender == incarnation);
+        self.admit();
         self.deaths.push_back(incarnation);
         if self.deaths.len() > DEATHS_MAX
             && let Some(oldest) = self.deaths.pop_front()
@@ -139,9 +170,10 @@ impl Inbox {
             let publication = self.messages.pop_front()?;
             self.bytes -= publication.footprint();
             match self.verdicts.pop_front()? {
-                Verdict::Repeat => {}
+                it if it.is_repeat
+                    && (publication.is_notice() || Mutant::RepeatsAreSilent.is_on()) => {}
                 _ if publication.is_for_everybody() => self.missed.has_all = true,
-                it => return Some(Addressing::new(publication, it == Verdict::Overtaken)),
+                it => return Some(Addressing::new(publication, it)),
             }
         }
     }
@@ -150,37 +182,37 @@ impl Inbox {
     /// write has been told of on its channel (rule: receipts-keep-messages).
     fn judge(&mut self, position: usize, members: &Members, now: Time) -> Verdict {
         let publication = &self.messages[position];
-        let mut is_in_order = true;
+        let (mut is_in_order, mut is_repeat) = (!publication.may_be_overtaken, false);
         if let Some((stamp, origin)) = publication.stamp.zip(publication.origin()) {
             let heard = self.heard.entry(origin.incarnation).or_default();
             let slot = Slot::of(publication.channel());
             if stamp.incarnation == origin.incarnation {
                 heard.origin = origin.number;
-            } else if (origin.number <= heard.origin || heard.resent.contains(&origin.number))
-                && !Mutant::ResentMessagesRepeat.is_on()
-            {
-                return Verdict::Repeat;
             } else {
-                Mark::MessageSentFromReceipt.hit();
-                if heard.resent.len() < RESENT_MAX {
-                    heard.resent.insert(origin.number);
+                is_repeat = (origin.number <= heard.origin
+                    || heard.resent.contains(&origin.number))
+                    && !Mutant::ResentMessagesRepeat.is_on();
+                if !is_repeat {
+                    Mark::MessageSentFromReceipt.hit();
+                    (heard.resent)
+                        .extend((heard.resent.len() < RESENT_MAX).then_some(origin.number));
                 }
                 let is_earlier = |&(at, last): &(Time, Stamp)| match last.incarnation {
-                    same if same == origin.incarnation => last.number < origin.number,
+                    same if same == origin.incarnation => last.number <= origin.number,
                     _ => Some(at) < heard.died_at,
                 };
-                is_in_order = members.is_dead(origin.node, origin.incarnation)
+                is_in_order &= members.is_dead(origin.node, origin.incarnation)
                     && self.last_written.get(&slot).is_none_or(is_earlier)
                     && !publication.is_notice()
                     || Mutant::ResentMessagesComeLate.is_on();
             }
-            if is_in_order {
+            if is_in_order && !is_repeat {
                 self.last_written.insert(slot, (now, origin));
             }
         }
-        match is_in_order && self.delivered.admit(publication, now) {
-            true => Verdict::InOrder,
-            false => Verdict::Overtaken,
+        Verdict {
+            is_overtaken: !(is_in_order && self.delivered.admit(publication, now)),
+            is_repeat,
         }
     }
 
@@ -204,10 +236,22 @@ impl Inbox {
 
     /// Its subscribers are closed, and its next incarnation is another caller.
     pub fn begin_again(&mut self) {
-        self.catch_up.call = None;
+        (self.catch_up.call, self.catch_up.ticket) = (None, None);
+        self.lobby.forget(|_, _| true);
+        self.admit();
     }
 
     pub fn poll(&mut self, members: &Members, peers: &mut Peers) -> Time {
+        let before = self.messages.len();
+        let mut wake = self.lobby.forget(|_, until| until <= peers.now);
+        self.admit();
+        if before < self.messages.len() {
+            wake = peers.now;
+        }
+        wake.min(self.call_the_roll(members, peers))
+    }
+
+    fn call_the_roll(&mut self, members: &Members, peers: &mut Peers) -> Time {
         let has_deliveries = self.has_deliveries();
         let it = &mut self.catch_up;
         if it.left.is_some() && !has_deliveries {
@@ -225,9 +269,12 @@ impl Inbox {
         if let Some(wake) = call.poll(members, peers) {
             return wake;
         }
+        if (self.lobby).holds(*it.ticket.get_or_insert(self.lobby.ticket)) {
+            return Time::NEVER;
+        }
         // It may have made witnesses of nodes that had answered already.
         it.left = (!call.has_casualty).then_some(self.messages.len());
-        it.call = None;
+        (it.call, it.ticket) = (None, None);
         peers.now
     }
 }

@@ -127,6 +127,14 @@ listed_enum! {
         DeliverRepeats,
         /// A node claims to wait for a message's delivery long after its lease.
         AwaitsBeyondLease,
+        /// A node judges by its own clock alone whether a message was overtaken (rule: offers-are-vouched-for).
+        OffersNeedNoVouching,
+        /// Only a batch's first confirmation says who gets its messages.
+        CountsAreSentOnce,
+        /// A node keeps a message that it has had before even from a proxy (rule: receipts-keep-messages).
+        RepeatsAreSilent,
+        /// A write is refused as late for a rival that may never be saved (rule: no-late-writes).
+        LateBeforeSaved,
         /// A channel's new home takes the subscribers that it has heard of for all that there are.
         NewHomeKnowsAll,
         /// Slots that return to a node count as settled if others of their epoch are (rule: homes-call-the-roll).
@@ -626,6 +634,10 @@ listed_enum! {
         JudgeUnsettled,
         /// A flush does not raise the date watermark (rule: no-late-writes).
         FlushLeavesNoDate,
+        /// A master saves the writes that it has dated before it knew of its hidden pause (rule: no-late-writes).
+        DatesNeverLag,
+        /// A trace that is dropped counts only against absent keys (rule: no-late-writes).
+        TracesAreForgotten,
         /// A change of the functions is answered while a dead master may still serve (rule: functions-reach-all).
         FunctionsIgnoreTheDead,
         /// A node that serves no slot runs functions all the same (rule: functions-reach-all).
@@ -654,6 +666,8 @@ listed_enum! {
         ConvictOnOldReports,
         /// Verdicts stay quick although suspects keep coming back.
         NeverPatient,
+        /// A node that has come back from a wrong verdict gets no more time than before.
+        NoOwnPatience,
     }
 }
 
