@@ -433,8 +433,10 @@ fn connections_without_a_login_make_room_for_a_user_and_push_out_none() {
     }
     callers.extend(rig.crowd(10));
     rig.turn_until(|rig| rig.clients.listener.accepted() == rig.clients.listener.arrived());
-    let is_user = |(key, _): &(usize, _)| !rig.port.awaits_login(ClientId(*key));
-    assert_eq!(rig.clients.sockets.iter().filter(is_user).count(), 4);
+    let is_user = |&key: &usize| {
+        rig.clients.sockets.get(key).is_some() && !rig.port.awaits_login(ClientId(key))
+    };
+    assert_eq!((0..100).filter(is_user).count(), 4);
 }
 
 #[test]
