@@ -121,8 +121,8 @@ impl Clients {
     }
 
     pub fn notice(&mut self, key: usize, event: &Event) {
-        // This thread gets no other event of a socket that is lent.
-        if self.sockets.borrower(key).is_some() && (event.is_read_closed() || event.is_error()) {
+        // Of a socket that is lent, this thread hears only the hang-up.
+        if self.sockets.borrower(key).is_some() {
             return self.hung_up_away.push((key, event.is_error()));
         }
         let Some(socket) = self.sockets.get_mut(key) else {

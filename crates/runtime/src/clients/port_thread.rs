@@ -9,12 +9,14 @@ use crate::cores::{Cores, Spinning};
 use crate::mailbox::Mailbox;
 use crate::peers::datagrams::{Datagrams, Keyring};
 use crate::spin::Spin;
+use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Registry, Token, Waker};
 use scatterback_protocol::machine::{ClientId, Input};
 use scatterback_protocol::side::{Answered, Handout, Parcel, Relayed, SideOutbox, SidePort};
 use scatterback_protocol::{Addr, Time};
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, IoSlice};
+use std::os::fd::AsRawFd;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::JoinHandle;
@@ -215,7 +217,10 @@ impl PortThread {
         if std::mem::take(&mut socket.in_to_read) {
             desk.to_read.retain(|&it| it != key);
         }
-        drop(desk.registry.deregister(&mut socket.stream.socket));
+        drop(
+            desk.registry
+                .deregister(&mut SourceFd(&socket.stream.socket.as_raw_fd())),
+        );
         drop(guard);
         common.is_wanted.store(false, Relaxed);
         // It has yet to carry out the other orders.
@@ -264,9 +269,13 @@ impl Desk {
         self.orders = orders;
     }
 
-    fn admit(&mut self, key: usize, mut socket: Box<Socket>, handout: Handout) {
-        let result =
-            (self.registry).register(&mut socket.stream.socket, Token(key), Interest::READABLE);
+    fn admit(&mut self, key: usize, socket: Box<Socket>, handout: Handout) {
+        // It stays registered with the serving thread too.
+        let result = (self.registry).register(
+            &mut SourceFd(&socket.stream.socket.as_raw_fd()),
+            Token(key),
+            Interest::READABLE,
+        );
         if self.guests.len() <= key {
             self.guests.resize_with(key + 1, || None);
         }

@@ -1,7 +1,7 @@
 //! Connections that a node has lent to its port threads.
 
 use crate::hanging_up::while_paused;
-use crate::harness::eventually;
+use crate::harness::{PROGRAM, eventually};
 use crate::secure::Secured;
 use crate::threads::StoppedThread;
 use rustls::pki_types::{CertificateDer, pem::PemObject};
@@ -9,6 +9,7 @@ use scatterback::local::{Credentials, Settings};
 use scatterback_protocol::Addr;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{Shutdown, TcpStream};
+use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
 
 trait Stream: Read + Write + Send {}
@@ -30,43 +31,34 @@ struct Link {
 impl Scene {
     /// The long timeout keeps a busy machine from moving the slot.
     fn start(tls: bool, threads: &str) -> Scene {
-        let mut secured = Secured::new(Settings {
+        // A local cluster passes on no settings.
+        let folder = tempfile::tempdir().unwrap();
+        let program = folder.path().join("scatterback");
+        let script =
+            format!("#!/bin/sh\nSCATTERBACK_PORT_THREADS={threads} exec {PROGRAM} \"$@\"\n");
+        std::fs::write(&program, script).unwrap();
+        std::fs::set_permissions(&program, PermissionsExt::from_mode(0o755)).unwrap();
+        let settings = Settings {
             tls,
             auth: false,
-            // The node gets its slots back after its restart.
-            rebalance: true,
             failure_timeout: Duration::from_secs(10),
             ..Secured::settings()
-        });
+        };
+        let secured = Secured::of(&program, settings);
         let addr = secured.set("{x}", "first");
-        let place = secured
-            .cluster
-            .client_addrs()
-            .iter()
-            .position(|&it| it == addr);
-        let node = secured.cluster.nodes()[place.unwrap()].clone();
-        let argv = [node.argv, vec!["--port-threads".into(), threads.into()]].concat();
-        secured.cluster.terminate(&node.name).unwrap();
-        secured.cluster.restart_with(&node.name, argv).unwrap();
-        secured.cluster.wait_until_ready(|_| Ok(())).unwrap();
-        let scene = Scene {
+        let place = (secured.cluster.client_addrs().iter()).position(|&it| it == addr);
+        let name = secured.cluster.nodes()[place.unwrap()].name.clone();
+        Scene {
             secured,
             tls,
             addr,
-            name: node.name,
-        };
-        eventually("it has its slots back", || {
-            let info = scene.connect().ask("INFO scatterback");
-            let has_all =
-                info.contains("slots_restoring:0\r") && scene.connect().ask("GET {x}") == "first";
-            has_all.then_some(()).ok_or(info)
-        });
-        scene
+            name,
+        }
     }
 
     fn connect(&self) -> Link {
         let socket = TcpStream::connect(self.addr).unwrap();
-        (socket.set_read_timeout(Some(Duration::from_secs(60)))).unwrap();
+        (socket.set_read_timeout(Some(Duration::from_secs(20)))).unwrap();
         let mut stream: Box<dyn Stream> = Box::new(socket.try_clone().unwrap());
         if self.tls {
             let authority = Credentials(self.secured.cluster.dir()).client_authority();

@@ -45,13 +45,17 @@ impl Secured {
     }
 
     pub fn new(settings: Settings) -> Secured {
+        Secured::of(PROGRAM.as_ref(), settings)
+    }
+
+    pub fn of(program: &Path, settings: Settings) -> Secured {
         let (ports, dir) = (Ports::claim(), TempDir::new().unwrap());
         let settings = Settings {
             base_port: ports.first,
             rebalance: false,
             ..settings
         };
-        let cluster = Cluster::start(PROGRAM.as_ref(), dir.path(), &settings).unwrap();
+        let cluster = Cluster::start(program, dir.path(), &settings).unwrap();
         Secured {
             cluster,
             _claims: (ports, dir),
