@@ -67,6 +67,7 @@ master's keys waited until its whole log had been replayed.
 - [copysets.md](copysets.md): keeping segments on a few triples of disks, and their key directories on a fourth
 - [large-slots.md](large-slots.md): balancing and filling a cluster whose slots are large
 - [whole-slots.md](whole-slots.md): keeping room for failures, when a slot cannot be divided
+- [granting-room.md](granting-room.md): refusing only what adds data, grants that outlast a fault, and nodes that die in turn
 - [full-memory.md](full-memory.md): recovery in a cluster that is at its limit of memory
 - [handing-slots-on.md](handing-slots-on.md): what happens when a slot's new owner cannot finish taking it over
 
@@ -120,6 +121,7 @@ master's keys waited until its whole log had been replayed.
 - [commits.md](commits.md): writes that take many records, and commands on millions of items
 - [patches.md](patches.md): writing only what has changed, without a cost to readers or to memory
 - [expiring-fields.md](expiring-fields.md): where a hash keeps its deadlines, and how a million fields expire in one small write
+- [cheaper-writes.md](cheaper-writes.md): the ends of lists and streams in their headers, reused memory, and what each request costs
 - [long-strings.md](long-strings.md): strings of 64 MiB as collections of chunks
 - [consumer-groups.md](consumer-groups.md): a group's state as further items of its stream
 - [uniques-and-places.md](uniques-and-places.md): HyperLogLogs and the geo commands

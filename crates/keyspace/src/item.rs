@@ -1,6 +1,7 @@
 //! What a collection holds. Items are stored one after another, each as two lengths (LEB128), the
 //! name and the value.
 
+use bumpalo::Bump;
 pub(crate) use scatterback_log::Varint;
 use scatterback_protocol::checksum::checksum;
 use std::ops::Range;
@@ -42,8 +43,9 @@ impl<'v> Item<'v> {
         scramble(scramble(scramble(u64::from(checksum(items)) + 1)) ^ page)
     }
 
+    #[inline]
     pub(crate) fn encoded_bytes(self) -> usize {
-        let with_length = |part: &[u8]| Varint::new(part.len() as u64).len() + part.len();
+        let with_length = |part: &[u8]| (part.len() | 1).ilog2() as usize / 7 + 1 + part.len();
         with_length(self.name) + with_length(self.value)
     }
 
@@ -65,22 +67,62 @@ impl<'v> Item<'v> {
         bytes
     }
 
+    /// The same in the request's arena.
+    #[inline]
+    pub(crate) fn encode_in<'a>(items: &[Item], arena: &'a Bump) -> &'a [u8] {
+        let bytes = items.iter().map(|it| it.encoded_bytes()).sum();
+        let (encoded, mut at) = (arena.alloc_slice_fill_copy(bytes, 0), 0);
+        for Item { name, value } in items {
+            at += Varint::write(name.len() as u64, &mut encoded[at..]);
+            at += Varint::write(value.len() as u64, &mut encoded[at..]);
+            for part in [name, value] {
+                encoded[at..][..part.len()].copy_from_slice(part);
+                at += part.len();
+            }
+        }
+        encoded
+    }
+
+    #[inline]
     pub(crate) fn decode_all(bytes: &'v [u8]) -> impl Iterator<Item = Item<'v>> {
         Item::walk(bytes).map(|(_, item)| item)
     }
 
     /// Each item, and where it lies.
     #[inline]
-    pub(crate) fn walk(bytes: &'v [u8]) -> impl Iterator<Item = (Range<usize>, Item<'v>)> {
-        let mut rest = bytes;
-        std::iter::from_fn(move || {
-            let start = bytes.len() - rest.len();
-            let (name, value) = (Varint::read(&mut rest)?, Varint::read(&mut rest)?);
-            let item = Item {
-                name: rest.split_off(..name as usize)?,
-                value: rest.split_off(..value as usize)?,
-            };
-            Some((start..bytes.len() - rest.len(), item))
-        })
+    pub(crate) fn walk(bytes: &'v [u8]) -> Walk<'v> {
+        Walk { rest: bytes, at: 0 }
     }
+}
+
+/// See [`Item::walk`].
+pub(crate) struct Walk<'v> {
+    rest: &'v [u8],
+    at: usize,
+}
+
+impl<'v> Iterator for Walk<'v> {
+    type Item = (Range<usize>, Item<'v>);
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<Self::Item> {
+        let (name, value, body) = match *self.rest {
+            [name, value, ref body @ ..] if (name | value) < 0x80 => {
+                (name.into(), value.into(), body)
+            }
+            [] => return None,
+            _ => long_lengths(self.rest)?,
+        };
+        let (both, rest) = body.split_at_checked(name + value)?;
+        let place = self.at..self.at + self.rest.len() - rest.len();
+        (self.rest, self.at) = (rest, place.end);
+        let (name, value) = both.split_at(name);
+        Some((place, Item { name, value }))
+    }
+}
+
+/// The lengths of a name and its value, and what follows them.
+fn long_lengths(mut rest: &[u8]) -> Option<(usize, usize, &[u8])> {
+    let (name, value) = (Varint::read(&mut rest)?, Varint::read(&mut rest)?);
+    (name.max(value) <= rest.len() as u64).then_some((name as usize, value as usize, rest))
 }

@@ -175,6 +175,8 @@ listed_enum! {
         ForgetWithoutDedupWatermark,
         /// The change that makes a branch fold its tally is left out of its counts.
         FoldedTallyLosesChange,
+        /// The items that were popped from a list stay in its tree when its end is settled.
+        SkippedItemsReturn,
         /// A member that gets a new score keeps its old rank too.
         OldScoreStaysRanked,
         /// A tombstone is dropped while the log on disk still holds a value that it hides.
@@ -310,6 +312,8 @@ listed_enum! {
         RebootedBackupTestifies,
         /// Under `Durability::Memory`, a close is confirmed before its block is synced (rule: any-three-jurors).
         ClosedBeforeSync,
+        /// The last nodes to die keep all the slots that they have inherited, until their memory is full.
+        SlotsStayPiledUp,
         /// A damaged head's file is freed above the min open segment (rule: proof-of-end).
         DamagedHeadIsFreed,
         /// The copy that replaces a damaged head passes for one of a side segment (rule: proof-of-end).

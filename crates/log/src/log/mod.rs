@@ -10,6 +10,7 @@ pub use gap::{Gap, Outdated, Surveys};
 
 pub mod dates;
 pub mod image;
+mod overhead;
 mod rollback;
 mod size;
 mod stranded;
@@ -20,7 +21,7 @@ pub use stranded::drop_unsaved;
 
 use crate::cleaner::{Compactor, Merger};
 use crate::disk_log::{DiskLog, Revision, RevisionId};
-use crate::memory::{AppendError, Backpressure, Budget, Memory, Purpose, Record, Usage};
+use crate::memory::{Allowance, AppendError, Backpressure, Budget, Memory, Purpose, Record, Usage};
 use crate::observers::{DueCursor, DueHashes, Observers, OrphanCandidates, ReceiptCursor};
 use crate::remains::Remains;
 use crate::replay::{Replay, ReplayError, ReplayNeeds, Shedder, Target, Unsettled};
@@ -173,6 +174,14 @@ impl Log {
         self.store.get(slot, key).map(Encoded::decode)
     }
 
+    /// As [`Self::get`] for a reader that needs only parts of it, and [`Self::is_unsaved`].
+    #[inline]
+    pub fn get_encoded(&self, slot: Slot, key: &[u8]) -> Option<(Encoded<'_>, bool)> {
+        let (entry, location) = self.store.get_located(slot, key)?;
+        let is_unsaved = !self.is_saved(entry.seq()) && self.tail.is_unsaved(&self.store, location);
+        Some((entry, is_unsaved))
+    }
+
     /// As [`Self::get`], but of a string only this part may be used. Also returns how many bytes it has checked.
     pub fn get_part(
         &self,
@@ -209,7 +218,13 @@ impl Log {
 
     /// Makes the next [`Self::get`] or [`Self::append`] of these keys faster.
     pub fn prefetch(&self, keys: &[&[u8]]) {
-        self.store.prefetch(keys);
+        let distinct = keys.chunk_by(|a, b| a == b).map(|it| it[0]);
+        self.store.prefetch(distinct.map(|it| (Slot::of(it), it)));
+    }
+
+    /// The same for keys of one slot.
+    pub fn prefetch_in<'k>(&self, slot: Slot, keys: impl Iterator<Item = &'k [u8]>) {
+        self.store.prefetch(keys.map(|it| (slot, it)));
     }
 
     /// As [`Self::prefetch`], and then visits what is probably each key's entry, with the key's
@@ -217,8 +232,8 @@ impl Log {
     /// to prefetch next.
     pub fn peek<'a, 'k>(
         &'a self,
-        keys: impl Iterator<Item = (Slot, &'k [u8])>,
-        visit: impl FnMut(usize, Entry<'a>),
+        keys: impl ExactSizeIterator<Item = (Slot, &'k [u8])>,
+        visit: impl FnMut(usize, Encoded<'a>),
     ) {
         self.store.peek(keys, visit);
     }
@@ -294,7 +309,10 @@ impl Log {
     /// Appends one record, which survives a crash whole or not at all, and returns its last
     /// sequence number. Of two writes to one key the later wins. The slot must have been adopted.
     pub fn append(&mut self, slot: Slot, writes: &[Write]) -> Result<Seq, AppendError> {
-        self.append_record(slot, writes, Purpose::Ordinary)
+        match self.append_record(slot, writes, Purpose::Ordinary) {
+            Err(AppendError::OutOfMemory) => overhead::append(self, slot, writes),
+            outcome => outcome,
+        }
     }
 
     /// As [`Self::append`], for a record that takes data away. It is not refused as growth,
@@ -339,7 +357,7 @@ impl Log {
         let (memory, state) = (self.memory(), self.store.index().state(slot));
         let state = state.expect("only adopted slots are written to");
         if (self.budget).has_room_for(check_size(self, slot, writes)?.0, &memory, state) {
-            self.budget.renew_receipt_allowance();
+            self.budget.renew_allowances();
             return self.append_removal(slot, writes);
         }
         let growth_of = |writes: &[Write]| {
@@ -349,7 +367,8 @@ impl Log {
         };
         let receipt = writes.iter().find(|it| it.kind == Kind::Receipts);
         let growth = growth_of(writes).min(growth_of(receipt.map_or(&[], std::slice::from_ref)));
-        let is_allowed = self.budget.receipt_allowance_covers(growth);
+        let is_allowed =
+            (self.budget).allows(Allowance::Removals, growth, Allowance::is_small(growth));
         let may_overdraw = self.budget.overdraft_applies_to(sent_ms)
             && self.budget.overdraft_covers(memory.store, growth);
         if !is_allowed && !may_overdraw {
@@ -357,7 +376,7 @@ impl Log {
         }
         let seq = self.append_removal(slot, writes)?;
         match is_allowed {
-            true => self.budget.draw_receipt_allowance(growth),
+            true => self.budget.draw(Allowance::Removals, growth),
             false => self.budget.draw_overdraft(growth),
         }
         Ok(seq)
@@ -494,10 +513,7 @@ impl Log {
     /// tell, because a replayed entry was numbered by another log.
     pub fn is_unsaved(&self, slot: Slot, key: &[u8]) -> bool {
         let location = self.store.locate(slot, key);
-        location.is_some_and(|it| match self.store.buffers().chain(it) {
-            Some(_) => !self.is_saved(self.store.entry(it).seq()),
-            None => self.tail.unsaved().contains(self.store.buffers(), it),
-        })
+        location.is_some_and(|it| self.tail.is_unsaved(&self.store, it))
     }
 
     /// Whether some write to these slots is not saved yet.
@@ -542,7 +558,12 @@ impl Log {
         (self.disk_log).is_urgent(self.store.buffers(), &self.memory())
     }
 
-    /// Whether they do, since the log on disk has reached its bound.
+    /// While backups have more urgent work than the cleaner's copies, writes do not wait for those.
+    pub fn set_backups_busy(&mut self, are_busy: bool) {
+        self.disk_log.bound.is_lifted = are_busy;
+    }
+
+    /// Whether writes wait for them, since the log on disk has reached its bound.
     pub fn is_too_long_on_disk(&self) -> bool {
         self.disk_log.is_too_long()
     }
@@ -781,6 +802,11 @@ impl Log {
         self.budget.grown_bytes()
     }
 
+    /// What is left of the limit on that, if there is one.
+    pub fn granted_bytes(&self) -> Option<u64> {
+        self.budget.granted_bytes()
+    }
+
     /// Refuses the writes that would take [`Self::grown_bytes`] above this (rule:
     /// room-for-failures).
     pub fn set_grown_bytes_max(&mut self, most: i64) {
@@ -842,6 +868,7 @@ impl Log {
     pub fn maintain(&mut self, wall_ms: u64, may_append: bool) -> bool {
         Stopwatch::CleanerTurn.time(|| {
             self.backpressure.set_clock_max(None);
+            self.store.buffers_mut().page_pool().now_ms = wall_ms;
             self.budget.repay(self.store.footprint());
             self.observers.captures.forget_idle(wall_ms);
             self.observers.scars.end_holds(Some(wall_ms));
