@@ -14,7 +14,7 @@ since the kernel does the same work either way. Huge pages gave a tenth at most,
 
 ## The design
 
-The *send thread* ([`send_thread.rs`](../crates/runtime/src/send_thread.rs)) sits below TLS. To the code that owns a
+The *send thread* (`send_thread.rs`, until [port threads](port-threads.md) replaced it in f71e2d07) sits below TLS. To the code that owns a
 socket, a write that was given to it looks like a write that would block, so that code hardly changed.
 
 It would have been simpler to split each turn's sends between two threads, and wait for both. We did not build that. It
