@@ -1,5 +1,6 @@
 // GETs and SETs of 100 bytes on many connections. It checks that each value is its key's.
 // Usage: load PORT NODES THREADS CONNECTIONS DEPTH KEYS READS SKEW SECONDS RATE PID SIGNAL TAG...
+// Its threads wait awake, unless SLEEPS is set. The server then pays for waking them.
 // With SKEW -1 it writes each key once. With a PID, it signals that a second after the start, and follows the slot.
 #define _GNU_SOURCE
 #include <arpa/inet.h>
@@ -22,7 +23,7 @@ typedef struct {
     double since;
 } Client;
 
-int port, nodes, threads, connections, depth, keys, victim, signal_number, tag_count, draws[DRAWS];
+int sleeps, port, nodes, threads, connections, depth, keys, victim, signal_number, tag_count, draws[DRAWS];
 double reads, skew, seconds, rate, began, fault_at, worst[64], back[64];
 char **tags;
 long histogram[64][2][BUCKETS], periods[64][PERIODS];
@@ -117,7 +118,7 @@ void *drive(void *number) {
         if (known != owner)
             for (long i = (known = owner, 0); i < mine; i++)
                 if (all[i].done < all[i].count && all[i].at != owner) transmit(all + i);
-        for (int n = epoll_wait(poll, events, 64, !rate); n-- > 0;) {
+        for (int n = epoll_wait(poll, events, 64, sleeps); n-- > 0;) {
             Client *it = all + events[n].data.u64 / NODES_MAX;
             if (!take(it, events[n].data.u64 % NODES_MAX, poll)) continue;
             at = now(), waiting--;
@@ -158,6 +159,7 @@ int main(int count, char **words) {
     port = atoi(words[1]), nodes = atoi(words[2]), threads = atoi(words[3]), connections = atoi(words[4]), depth = atoi(words[5]);
     keys = atoi(words[6]), reads = atof(words[7]), skew = atof(words[8]), seconds = atof(words[9]), rate = atof(words[10]);
     victim = atoi(words[11]), signal_number = atoi(words[12]), tags = words + 13, tag_count = count - 13;
+    sleeps = getenv("SLEEPS") != 0;
     double total = 0, sum = 0;
     for (long rank = 1; rank <= keys; rank++) total += pow(rank, -skew);
     for (long rank = 1, at = 0; rank <= keys; rank++)
