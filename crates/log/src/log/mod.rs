@@ -42,8 +42,9 @@ use std::ops::Range;
 pub struct Log {
     /// The log itself only keeps these keys from expiring.
     pub reservations: Reservations,
-    /// The log itself uses neither of these two. Side ports must see the notice and the log together.
+    /// The log itself takes no notice of these.
     pub locks: crate::Locks,
+    /// Nor of this. It is here so that no side port can see the one without the other.
     pub notice: scatterback_protocol::side::Notice,
     /// The log only forgets these, together with the keys that are settled.
     pub surveys: Surveys,
