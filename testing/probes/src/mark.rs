@@ -29,6 +29,7 @@ listed_enum! {
         ReadAtSidePort,
         SidePortGaveUp,
         WatchFailed,
+        ConvoyArrived,
         JobCommitted,
         JobBroken,
         WriteHeldForJob,

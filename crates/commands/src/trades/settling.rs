@@ -250,6 +250,9 @@ pub fn apply(
     shared: &mut Shared,
 ) -> Option<()> {
     let (is_commit, log) = (*step == TradeStep::Commit, host.log());
+    if !is_commit && shared.trades.loans.has_judged_riders(trade, slot) {
+        shared.written.retract(trade);
+    }
     shared.trades.loans.end(trade, slot);
     let is_its = |&(_, commit): &(Slot, u64)| promised_to(log, slot, commit) == Some(trade);
     let (found, mut has_written) = (
@@ -301,6 +304,8 @@ pub fn apply(
         if is_commit && is_news {
             shared.trades.work += announce(host.log(), slot, commit, shared) * KEY_WORK;
         }
+        // (rule: waiters-come-before-removals)
+        (shared.trades.yielded).extend(shared.waiters.has_offers().then_some(slot));
         host.log().tidy_at_once(slot, commit);
         has_written = true;
     }
