@@ -2,13 +2,8 @@
 
 mod commits;
 mod config;
-mod gap;
-
-pub use commits::RunningCommit;
-pub use config::Config;
-pub use gap::{Gap, Outdated, Surveys};
-
 pub mod dates;
+mod gap;
 pub mod image;
 mod overhead;
 mod rollback;
@@ -16,6 +11,9 @@ mod size;
 mod stranded;
 mod turns;
 
+pub use commits::RunningCommit;
+pub use config::Config;
+pub use gap::{Gap, Outdated, Surveys};
 pub use rollback::Prefix;
 pub use stranded::drop_unsaved;
 
