@@ -63,7 +63,7 @@ pub fn run<'a>(request: &mut Request<'a>, args: Args<'a>, id: Option<RequestId>)
         } else if let Seat::Arrived(reply, shown) = &mut *ticket.seat() {
             request.reply.adopt(std::mem::take(reply));
             request.tally.shown = *shown;
-            request.host.count_request(ticket.id.home);
+            request.host.count_requests(ticket.id.home, 1);
             return Ok(());
         }
     }
