@@ -1,6 +1,9 @@
 //! All of a node's client connections, and the loop that serves them.
 
+mod lending;
 mod messages;
+
+pub use lending::Lending;
 
 use crate::connection::{Connection, Context, Step};
 use crate::connections::{Connections, Visible};
@@ -68,6 +71,7 @@ pub struct Clients {
     sweeper: Sweeper,
     latencies: Latencies,
     overtaken: Overtaken,
+    lending: Lending,
     lookahead_parser: Parser,
     /// What all requests have been charged.
     work: u64,
@@ -123,6 +127,7 @@ impl Clients {
             sweeper: Sweeper::default(),
             latencies: Latencies::default(),
             overtaken: Overtaken::default(),
+            lending: Lending::default(),
             lookahead_parser: Parser::default(),
             work: 0,
             arena: Bump::new(),
@@ -152,7 +157,7 @@ impl Clients {
         let on_due = |client| self.shared.waiters.offer_reserved(client);
         let mut wake = self.scheduler.retry_held(clock.now, host, on_due);
         wake = wake.min(self.unauthenticated_due);
-        self.shared.census.connections_held = self.scheduler.held().len();
+        self.shared.census.connections_held = self.scheduler.held_count();
         for client in self.map_waiters.take_due(clock.now, host) {
             self.schedule(client);
         }
@@ -165,14 +170,6 @@ impl Clients {
         announcing::go_on(host.log(), &mut self.shared);
         wake = wake.min(jobs::poll(clock.now, host, &mut self.shared));
         wake = wake.min(trades::poll(clock.now, host, &mut self.shared));
-        while let Some(client) =
-            (self.shared.jobs.next_woken()).or_else(|| self.shared.trades.woken.pop())
-        {
-            if self.scheduler.held_until(client).is_some() {
-                self.shared.waiters.offer_reserved(client);
-                self.scheduler.schedule(client);
-            }
-        }
         self.shared.timer.begin_turn();
         // The sweeper goes first, or clients could keep the log too backlogged for its deletions.
         let mut context = sweeper::Context {
@@ -182,8 +179,18 @@ impl Clients {
             arena: &mut self.arena,
         };
         self.sweeper.sweep(&mut context);
-        if scatterback_commands::lookahead::advance_forerunners(&mut context) {
+        if scatterback_commands::lookahead::advance_forerunners(&mut context)
+            | trades::drive(&mut context)
+        {
             wake = clock.now;
+        }
+        while let Some(client) =
+            (self.shared.jobs.next_woken()).or_else(|| self.shared.trades.woken.pop())
+        {
+            if self.scheduler.held_until(client).is_some() {
+                self.shared.waiters.offer_reserved(client);
+                self.scheduler.schedule(client);
+            }
         }
         wake = wake.min(self.take_turns(clock, host));
         wake = wake.min(self.wake_behind_departed(clock.now));
@@ -192,6 +199,7 @@ impl Clients {
         wake = wake.min(self.shared.waiters.next_due());
         wake = wake.min(self.sweeper.next_turn(host.log()).max(clock.now));
         self.deliver_messages();
+        (self.lending).end_turn(clock, &mut self.shared, &mut self.latencies, host);
         let log = host.log();
         self.latencies.end_turn(clock.now, |seq| log.is_saved(seq));
         if self.arena.allocated_bytes() > ARENA_SPARE_BYTES {
@@ -219,6 +227,11 @@ impl Clients {
     /// Ends the node's turn, for the jobs that borrow from the port.
     pub fn lend(&mut self) {
         jobs::lend(&mut self.shared);
+    }
+
+    /// What it knows of its side ports.
+    pub fn lending(&mut self) -> &mut Lending {
+        &mut self.lending
     }
 
     /// It speaks for the requests that change the cluster's functions.
@@ -768,6 +781,7 @@ impl ClientPort for Clients {
         let Some(mut connection) = self.connections.close(client) else {
             return;
         };
+        assert!(!connection.door.is_lent, "it is taken back first");
         connection.session.unregister(&mut self.shared);
         self.scheduler.forget(client);
         self.shared.departed.leave(client);
@@ -804,5 +818,9 @@ impl ClientPort for Clients {
         self.connections
             .get(client)
             .is_some_and(Connection::is_finished)
+    }
+
+    fn lender(&mut self) -> Option<&mut dyn scatterback_protocol::side::Lender> {
+        Some(self)
     }
 }

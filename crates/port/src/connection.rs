@@ -307,7 +307,7 @@ impl Connection {
                     return Some(Step::Held(Hold {
                         slot,
                         cause,
-                        conditions: Conditions::of(slot, context.host).awaiting(tally.fetch),
+                        conditions: Conditions::of(slot, context.host).awaiting(cause, tally.fetch),
                         until,
                         work,
                     }));
@@ -406,7 +406,7 @@ impl Connection {
     pub fn is_in_doubt(&self) -> bool {
         self.output.first_gate().is_some()
             || self.output.awaits_delivery()
-            || self.session.front.is_flushing()
+            || self.session.front.has_taken_effect()
     }
 
     /// Ends the connection after the replies that are released. Silence is the only true answer to
@@ -440,7 +440,18 @@ impl Connection {
         if !self.input.has_room() {
             (read.backlog_bytes, read.is_drained) = (read.backlog_bytes.max(FULL_BYTES), false);
         }
-        self.door.visitor.note_read(read);
+        self.door.note_read(read);
+    }
+
+    pub fn has_refusals(&self) -> bool {
+        self.refusals.is_some()
+    }
+
+    /// A side port has given it back, and has not sent these replies.
+    pub fn take_back(&mut self, unsent: &[u8]) {
+        self.door.is_lent = false;
+        self.output.put_back(unsent);
+        (self.refusals.iter_mut()).for_each(|it| it.output_end += unsent.len());
     }
 
     /// Returns whether a late request need wait no longer. The requests of a client that has hung up are still run,
@@ -626,7 +637,7 @@ impl Connection {
     /// Says that the front request had no effect. Of a `FLUSHALL` that has begun, that would be a
     /// lie.
     fn refuse(&mut self, mut text: &str, tally: Tally, context: &mut Context) {
-        if self.session.front.is_flushing() {
+        if self.session.front.has_taken_effect() {
             return self.abort();
         }
         let args = self.input.args(context.arena);

@@ -10,7 +10,7 @@ use crate::nemesis::Nemesis;
 use crate::proxies::{storm_of_trades_through_proxies, storm_through_proxies};
 use crate::run::{add_clients, storms};
 use crate::setup::{FULL_NODES, Setup};
-use crate::traders::storm_of_trades;
+use crate::traders::{storm_of_convoys, storm_of_trades};
 use crate::world::World;
 use crate::world::disk::DiskTrouble;
 use scatterback_log::Usage;
@@ -34,7 +34,12 @@ const SMALL_FULL_PERCENT_MIN: u64 = 75;
 /// That is for one node. All of them together must get this far.
 const SMALL_CLUSTER_PERCENT_MIN: u64 = 82;
 
-pub fn of(seed: u64) -> Option<Sequel> {
+pub fn of(seed: u64) -> impl Iterator<Item = Sequel> {
+    let convoys: Sequel = ("with convoys", Setup::for_convoys(seed), storm_of_convoys);
+    (first_of(seed).into_iter()).chain(matches!(seed % 25, 5 | 15 | 24).then_some(convoys))
+}
+
+fn first_of(seed: u64) -> Option<Sequel> {
     match seed % 25 {
         1 | 7 | 13 | 19 => Some((
             "with victims that stay dead",

@@ -3,7 +3,7 @@ use crate::sys::tcp_info;
 use What::{Close, Input};
 use mio::{Events, Poll};
 use scatterback_protocol::Addr;
-use scatterback_protocol::door::{FULL_BYTES, Sighting, Visitor};
+use scatterback_protocol::door::{FULL_BYTES, Read, Sighting, Visitor};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Shutdown, TcpStream as Caller};
 use std::time::Duration;
@@ -119,9 +119,8 @@ impl Rig {
         let (poll, files_max) = (Poll::new().unwrap(), crate::sys::raise_file_limit());
         let (any, token) = (([127, 0, 0, 1], 0).into(), Source::ClientListener.into());
         let listener = Listener::bind(any, poll.registry(), token).unwrap();
-        let send_thread = SendThread::new(poll.registry().try_clone().unwrap());
         let mut rig = Rig {
-            clients: Clients::new(listener, send_thread, files_max),
+            clients: Clients::new(listener, poll.registry().try_clone().unwrap(), files_max),
             poll,
             port: Record::default(),
         };
@@ -434,8 +433,10 @@ fn connections_without_a_login_make_room_for_a_user_and_push_out_none() {
     }
     callers.extend(rig.crowd(10));
     rig.turn_until(|rig| rig.clients.listener.accepted() == rig.clients.listener.arrived());
-    let is_user = |(key, _): &(usize, _)| !rig.port.awaits_login(ClientId(*key));
-    assert_eq!(rig.clients.sockets.iter().filter(is_user).count(), 4);
+    let is_user = |&key: &usize| {
+        rig.clients.sockets.get(key).is_some() && !rig.port.awaits_login(ClientId(key))
+    };
+    assert_eq!((0..100).filter(is_user).count(), 4);
 }
 
 #[test]
