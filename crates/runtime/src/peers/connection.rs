@@ -95,7 +95,7 @@ pub fn dial(own_ip: IpAddr, to: Addr, is_narrow: bool) -> io::Result<TcpStream> 
 
 impl Connection {
     pub fn new(stream: Stream, now: Time) -> Connection {
-        let segment_bytes = SockRef::from(&*stream.socket).tcp_mss();
+        let segment_bytes = SockRef::from(&stream.socket).tcp_mss();
         Connection {
             is_narrow: segment_bytes.is_ok_and(|it| it <= narrow::SEGMENT_BYTES),
             stream,
@@ -138,7 +138,7 @@ impl Connection {
             .as_ref()
             .map_or(scratch.len(), |frame| frame.capacity() - frame.len());
         let result = match large_frame {
-            Some(frame) => rustix::io::read(&*self.stream.socket, spare_capacity(frame))
+            Some(frame) => rustix::io::read(&self.stream.socket, spare_capacity(frame))
                 .map_err(io::Error::from),
             None => self.stream.read(scratch),
         };
