@@ -13,7 +13,7 @@ There were three lines, and in each everybody waited for longer than 0.5 s.
 | the line | what ends it |
 |---|---|
 | The proxy's own threads are the limit. | A thread begins 64 connections in a turn, [the newest first](../crates/proxy/src/hall.rs). Whoever is answered keeps its connection, and is cheap again. |
-| The writes that closed clients have left on a hot key keep their order. Between threads each waits for the last one's reply. | One who gives up in a line that moves does not join it. |
+| The writes that closed clients have left on a hot key keep their order. Between threads each waits for the last one's reply. | One who gives up in that line does not join it, unless its master is in an outage. |
 | A master is the limit, and the requests wait on its links, where no close can recall them. | [A gate](../crates/proxy/src/gates.rs) lets in as many as it answers in a tenth of a second. |
 
 ## What lost
@@ -26,6 +26,8 @@ There were three lines, and in each everybody waited for longer than 0.5 s.
 | A gate that always works. | Not built. It cannot tell a long line from a slow disk, and would starve a master that answers thousands at once every 150 ms. That clients give up is the proof that waiting does harm. |
 | Send a write that must follow another on that thread's link. | Not built. It spares the round trip, but each change of thread still waits for a turn, and turns are long just then. |
 | Give every connection that has closed already to the first thread (f52db039). | That thread drowned while the others accepted for it, until the process had no files left. They now go to each thread in runs of 1,024. |
+| Tell a long line from an outage by how many writes of its slot have ended meanwhile. | Built first. It missed the lines that move slowest, and those behind scripts. |
+| Open the gate after a tenth of a second without an answer. | Built first. A crowded machine has such gaps, and each let in half a second of work. |
 
 **The price** is an exception to the promise that an abandoned write runs unless it is contested. It needs a client that has waited for its reply, and so knows that the outcome is open.
 

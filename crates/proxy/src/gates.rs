@@ -2,7 +2,7 @@
 //!
 //! On a link they would wait in line until all their clients had given up, and would then still run. So while clients
 //! are giving up, only as many have requests at a master as it answers in a tenth of a second. The newest go next.
-//! A master that answers nothing is in an outage, and holds nobody back.
+//! A master that has answered nothing for half a second is in an outage, and holds nobody back.
 
 use crate::cluster::Cluster;
 use crate::commands::plan::Slots;
@@ -22,6 +22,7 @@ use tokio::time::{Instant, timeout};
 
 /// Answers are counted for this period and the one before.
 const PERIOD: Duration = Duration::from_millis(50);
+const SILENT_PERIODS: u32 = 10;
 /// So many clients may always have requests at one gate's master.
 const INSIDE_MIN: usize = 8;
 /// The gates work for so many periods after one in which so many clients have given up.
@@ -31,11 +32,13 @@ const GIVEN_UP_MIN: u32 = 4;
 /// One thread's.
 #[derive(Default)]
 pub struct Gates {
-    all: RefCell<HashMap<(Option<Node>, Traffic), Rc<Gate>>>,
+    all: RefCell<HashMap<Destination, Rc<Gate>>>,
     period_began: Cell<Option<Instant>>,
     given_up: Cell<u32>,
     wary_periods: Cell<u32>,
 }
+
+type Destination = (Option<Node>, Traffic);
 
 /// Each waits for other things at a master.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -50,6 +53,8 @@ pub enum Traffic {
 struct Gate {
     /// In this period, and in the one before.
     answered: Cell<[usize; 2]>,
+    /// In how many periods it will count as silent.
+    lively_periods: Cell<u32>,
     /// The oldest first.
     waiting: RefCell<VecDeque<(Instant, oneshot::Sender<Pass>)>>,
     inside: Cell<usize>,
@@ -64,7 +69,7 @@ pub fn gate_for(
     cluster: &Cluster,
     (entry, name, slots): (&Entry, &str, &Slots),
     is_in_transaction: bool,
-) -> Option<(Option<Node>, Traffic)> {
+) -> Option<Destination> {
     match *slots {
         _ if name == "exec" => Some((None, Traffic::Compound)),
         _ if is_in_transaction || entry.timeout.is_some() => None,
@@ -84,7 +89,7 @@ pub async fn await_pass(
     tokio::select! {
         biased;
         () = seat.has_hung_up.wait() => dismiss_if_given_up(pipeline),
-        pass = timeout(seat.cluster.timeout / 4, pass) => seat.output.pass.set(pass.ok().and_then(Result::ok)),
+        pass = timeout(seat.cluster.timeout / 4, pass) => _ = seat.output.pass.replace(pass.ok().and_then(Result::ok)),
         () = client.ending.wait() => {}
     }
     if client.is_dismissed.is_set() {
@@ -97,7 +102,7 @@ pub async fn await_pass(
 impl Gates {
     /// Fails with what brings the pass later.
     #[inline]
-    pub fn enter(&self, to: (Option<Node>, Traffic)) -> Result<Pass, oneshot::Receiver<Pass>> {
+    pub fn enter(&self, to: Destination) -> Result<Pass, oneshot::Receiver<Pass>> {
         let mut all = self.all.borrow_mut();
         let gate = all.entry(to).or_default();
         if self.wary_periods.get() == 0 || gate.has_room() {
@@ -111,6 +116,11 @@ impl Gates {
     /// A client has waited for a reply, and closed.
     pub fn note_given_up(&self) {
         self.given_up.update(|it| it + 1);
+    }
+
+    /// Whether clients are giving up, although the master of this pass is in no outage.
+    pub fn is_overloaded(&self, pass: Option<&Pass>) -> bool {
+        self.wary_periods.get() > 0 && pass.is_some_and(|it| it.0.lively_periods.get() > 0)
     }
 
     /// It is to be called every few milliseconds while the thread has clients.
@@ -127,7 +137,8 @@ impl Gates {
             (gate.waiting.borrow_mut()).retain(|it| !it.1.is_closed());
             gate.let_in(self.wary_periods.get() == 0);
             gate.answered.update(|[last, _]| [0, last]);
-            gate.inside.get() > 0 || gate.answered.get() != [0; 2]
+            gate.lively_periods.update(|it| it.saturating_sub(1));
+            gate.inside.get() > 0 || gate.lively_periods.get() > 0
         });
     }
 }
@@ -135,7 +146,7 @@ impl Gates {
 impl Gate {
     fn has_room(&self) -> bool {
         let answered: usize = self.answered.get().iter().sum();
-        answered == 0 || self.inside.get() < answered.max(INSIDE_MIN)
+        self.lively_periods.get() == 0 || self.inside.get() < answered.max(INSIDE_MIN)
     }
 
     fn pass(self: &Rc<Gate>) -> Pass {
@@ -157,11 +168,17 @@ impl Gate {
     }
 }
 
+impl Pass {
+    pub fn note_answer(self) {
+        self.0.answered.update(|[this, last]| [this + 1, last]);
+        self.0.lively_periods.set(SILENT_PERIODS);
+    }
+}
+
 impl Drop for Pass {
     fn drop(&mut self) {
         let gate = &self.0;
         gate.inside.update(|it| it - 1);
-        gate.answered.update(|[this, last]| [this + 1, last]);
         gate.let_in(false);
     }
 }

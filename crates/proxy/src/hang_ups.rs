@@ -106,11 +106,13 @@ impl HangUps {
             pipeline.host.has_hung_up.set();
             pipeline.host.output.note_hang_up();
             pipeline.look();
-            if pipeline.has_timed_out(None) && !pipeline.host.output.is_all_answered() {
-                pipeline.host.cluster.gates.note_given_up();
-            }
-            if pipeline.is_in_long_line() {
-                dismiss_if_given_up(&pipeline);
+            let (gates, output) = (&pipeline.host.cluster.gates, &pipeline.host.output);
+            if pipeline.has_timed_out(None) && !output.is_all_answered() {
+                gates.note_given_up();
+                // If all who give up in such a line joined it, it would never end.
+                if pipeline.is_in_line.get() && gates.is_overloaded(output.pass.borrow().as_ref()) {
+                    dismiss_if_given_up(&pipeline);
+                }
             }
         }
         drop(close);

@@ -37,7 +37,7 @@ pub struct Output {
     state: RefCell<State>,
     has_unsent: Notify,
     /// It is dropped when all requests are answered.
-    pub pass: Cell<Option<Pass>>,
+    pub pass: RefCell<Option<Pass>>,
     /// The socket takes no more replies.
     pub has_failed: Latch,
     /// A request has been answered, or replies have been sent.
@@ -111,7 +111,7 @@ impl Output {
                 charge: Charge::new(client, 0),
             }),
             has_unsent: Notify::new(),
-            pass: Cell::default(),
+            pass: RefCell::default(),
             has_failed: Latch::default(),
             progress: Notify::new(),
             is_progress_awaited: Cell::new(false),
@@ -189,8 +189,11 @@ impl Output {
             };
             state.unsent.push(next);
         }
-        if state.pending.is_empty() {
-            self.pass.take();
+        if state.pending.is_empty()
+            && let Some(pass) = self.pass.take()
+            && !self.client.is_dismissed.is_set()
+        {
+            pass.note_answer();
         }
         self.note_progress();
     }

@@ -361,7 +361,7 @@ impl Session {
             )
         {
             match self.proxy.cluster.gates.enter(to) {
-                Ok(pass) => self.output().pass.set(Some(pass)),
+                Ok(pass) => _ = self.output().pass.replace(Some(pass)),
                 Err(pass) => {
                     self.was_polled = Some(false);
                     Box::pin(await_pass(&self.pipeline, pass)).await?

@@ -58,8 +58,6 @@ pub struct List {
     arrivals: AtomicU64,
     has_writes: AtomicBool,
     writes: Mutex<BTreeMap<Index, Arc<Listed>>>,
-    /// For each slot that has had any, how many of its writes have left the list.
-    ended: Mutex<HashMap<Slot, u32>>,
     has_passed: AtomicBool,
     /// On the cluster's clock, the last sign of life of any client up to each of these that has been passed.
     passed: Mutex<BTreeMap<Number, Time>>,
@@ -203,11 +201,6 @@ impl Drop for Listing {
         }
         self.list.has_writes.store(!writes.is_empty(), SeqCst);
         drop(writes);
-        if let Some(slot) = self.slot {
-            let mut ended = lock(&self.list.ended);
-            let count = ended.entry(slot).or_default();
-            *count = count.wrapping_add(1);
-        }
         let mut progress = lock(&self.listed.progress);
         progress.has_ended = true;
         progress.wake();
@@ -224,11 +217,6 @@ impl Order {
 
     pub(super) fn next_number(&self) -> Number {
         self.list.next_number()
-    }
-
-    /// It rises by one for each listed write to that slot that ends, and wraps around.
-    pub(super) fn ended(&self, slot: Slot) -> u32 {
-        lock(&self.list.ended).get(&slot).copied().unwrap_or(0)
     }
 
     pub(super) fn advanced_at(&self) -> Option<Instant> {

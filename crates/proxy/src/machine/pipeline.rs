@@ -39,9 +39,6 @@ use tokio::time::Instant;
 /// A read waits for no other client, so it takes no number from the counter that all threads share.
 const OF_A_READ: Number = (u64::MAX, 0);
 
-/// So many writes end ahead of one only if its master is well.
-const LONG_LINE: u32 = 4;
-
 pub struct Pipeline<H: Host> {
     pub host: H,
     /// Names the client to the masters, among those of all proxies.
@@ -60,8 +57,8 @@ pub struct Pipeline<H: Host> {
     /// While the session takes requests, the slots whose first writes wait for the rest.
     gathered: RefCell<Option<Vec<Slot>>>,
     waits: Cell<u64>,
-    /// Since its last attempt at a write, one has waited in this slot's line, from when so many had ended there.
-    queued: Cell<Option<(Slot, u32)>>,
+    /// Since its last attempt at a write, one has had to wait for what a closed client has left.
+    pub(crate) is_in_line: Cell<bool>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -88,7 +85,7 @@ impl<H: Host> Pipeline<H> {
             lines: RefCell::default(),
             gathered: RefCell::default(),
             waits: Cell::new(0),
-            queued: Cell::default(),
+            is_in_line: Cell::default(),
         })
     }
 
@@ -376,20 +373,9 @@ impl<H: Host> Pipeline<H> {
 
     fn obstacle_across(&self, course: &Course) -> Option<Obstacle> {
         let ask = course.origin.client.filter(|_| course.is_across)?;
-        claims_of(&self.lines.borrow(), ask).find_map(|(slot, it)| {
-            (self.obstacle_of(ask, Some(slot), &it.keys)).inspect(|_| self.note_queued(slot))
-        })
-    }
-
-    fn note_queued(&self, slot: Slot) {
-        (self.queued).update(|it| it.or_else(|| Some((slot, self.order.ended(slot)))));
-    }
-
-    /// Whether it waits behind what closed clients have left, and has seen many of those writes end. If all who give up
-    /// in such a line joined it, it would never end.
-    pub fn is_in_long_line(&self) -> bool {
-        let has_moved = |(slot, ended)| self.order.ended(slot).wrapping_sub(ended) >= LONG_LINE;
-        self.queued.get().is_some_and(has_moved)
+        claims_of(&self.lines.borrow(), ask)
+            .find_map(|(slot, it)| self.obstacle_of(ask, Some(slot), &it.keys))
+            .inspect(|_| self.is_in_line.set(true))
     }
 
     pub fn has_hung_up(&self) -> bool {
@@ -483,7 +469,7 @@ impl<H: Host> Pipeline<H> {
                 Err(earlier) => {
                     Mark::ProxyHeldWriteInOrder.hit();
                     course.has_queued = true;
-                    self.note_queued(course.slot);
+                    self.is_in_line.set(true);
                     return Ok(Clearance::Behind(earlier));
                 }
             }
@@ -517,7 +503,7 @@ impl<H: Host> Pipeline<H> {
                 ticket.renew();
             }
             course.has_been_sent = true;
-            self.queued.set(None);
+            self.is_in_line.set(false);
             ticket.stamp = Some(Stamp {
                 follows: Some(follows).filter(|&it| it != Time::NEVER),
                 ..self.stamp(ask, &mut course.stamping, clock, time)
