@@ -89,7 +89,7 @@ pub async fn await_pass(
     tokio::select! {
         biased;
         () = seat.has_hung_up.wait() => dismiss_if_given_up(pipeline),
-        pass = timeout(seat.cluster.timeout / 4, pass) => _ = seat.output.pass.replace(pass.ok().and_then(Result::ok)),
+        pass = timeout(seat.cluster.timeout / 4, pass) => drop(seat.output.pass.replace(pass.ok().and_then(Result::ok))),
         () = client.ending.wait() => {}
     }
     if client.is_dismissed.is_set() {
