@@ -369,7 +369,7 @@ impl kernel::Socket for Handle {
     }
 
     fn turn_away(&self, why: &[u8]) {
-        _ = self.poll_write(&mut Context::from_waker(Waker::noop()), why);
+        _ = self.poll_write(&Context::from_waker(Waker::noop()), why);
     }
 
     fn sight(&self) -> Sighting {
