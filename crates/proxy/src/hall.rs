@@ -15,20 +15,22 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 use tokio::task::yield_now;
 use tokio::time::Instant;
 
 /// They take a few milliseconds.
 const IN_A_TURN: usize = 64;
+const CLOSED_IN_A_TURN: usize = 4 * IN_A_TURN;
 
-#[derive(Default)]
 pub struct Hall {
     /// By their numbers.
     waiting: RefCell<BTreeMap<u64, Waiting>>,
     /// In this turn.
     begun: Cell<usize>,
     has_work: Notify,
+    /// A permit for each connection that may still be closed in this turn.
+    exit: Semaphore,
 }
 
 struct Waiting {
@@ -36,6 +38,17 @@ struct Waiting {
     accepted: Accepted,
     entrance: Entrance,
     since: Instant,
+}
+
+impl Default for Hall {
+    fn default() -> Hall {
+        Hall {
+            waiting: RefCell::default(),
+            begun: Cell::new(0),
+            has_work: Notify::new(),
+            exit: Semaphore::new(CLOSED_IN_A_TURN),
+        }
+    }
 }
 
 impl Hall {
@@ -91,9 +104,20 @@ impl Hall {
             }
             yield_now().await;
             self.begun.set(0);
+            (self.exit).add_permits(CLOSED_IN_A_TURN.saturating_sub(self.exit.available_permits()));
             (std::iter::from_fn(|| self.next()).take(IN_A_TURN))
                 .for_each(|it| self.begin(proxy, it));
         }
+    }
+
+    /// Closing a connection takes as long as several requests, so a crowd that leaves takes turns with those.
+    pub async fn await_exit(&self) {
+        self.exit
+            .acquire()
+            .await
+            .expect("it is never closed")
+            .forget();
+        self.has_work.notify_one();
     }
 
     fn next(&self) -> Option<Waiting> {

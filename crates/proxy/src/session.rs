@@ -108,7 +108,7 @@ pub async fn serve(proxy: Rc<Proxy>, pipeline: Rc<Pipeline>, stream: Box<dyn Str
         was_polled: None,
         has_come_alone: false,
         authenticate_by: Instant::now() + UNAUTHENTICATED_TIMEOUT,
-        proxy,
+        proxy: proxy.clone(),
         client: client.clone(),
         pipeline: pipeline.clone(),
     };
@@ -151,6 +151,7 @@ pub async fn serve(proxy: Rc<Proxy>, pipeline: Rc<Pipeline>, stream: Box<dyn Str
     seat.has_hung_up.set();
     client.kill();
     output.discard();
+    proxy.hall.await_exit().await;
     let _ = timeout(CLOSE_TIMEOUT, writer.shutdown()).await;
     // A closed socket answers further requests with a reset, and drops the replies that it has not
     // yet sent.
