@@ -25,7 +25,7 @@ Writing them down found the odd cases: `ipairs` returns its table, `self` and `_
 ## How the node enforces it
 
 It makes the same proof, once for each script, if a proxy has sent that. A flag on the wire would also cover a future proxy that proves more, but costs a word in each request, or another kind of link.
-So **a stronger proof needs a new feature level.** Direct clients are not checked, since nothing of theirs rests on it. No mutant covers the refusal, since only a flaw in the proof can reach it.
+So **a stronger proof needs a new feature level.** Direct clients are not checked, since nothing of theirs rests on it. No mutant covers the refusal, since only a flaw in the proof can reach it. With one planted by hand, the script had no effect, and the writes around it ran.
 
 Two things that the slower path did had to come along:
 
@@ -59,3 +59,15 @@ Three alternating runs on five cores of a busy machine, with the master on one a
 | 1 × 16 `SET`s on one slot | 12, 13, 12 | 19, 26, 20 | 34, 26, 30 |
 
 The rows of `SET`s show the batches alone, and the first row the proof alone.
+
+The same on a quiet virtual machine of 32 EPYC cores, with four for each node and for the proxy. That is 49fe681a against f52db039, which also has [threads](proxy-threads.md).
+
+| | before | now | directly |
+|---|---|---|---|
+| 1 × 64 confined scripts, all slots | 2.2, 2.1, 2.3 | 76, 76, 73 | |
+| the same on one slot | 3.1, 2.7, 3.4 | 61, 59, 53 | |
+| 64 × 1 scripts of 8 kB | 31, 38, 40 | 81, 82, 81 | |
+| 64 × 16 `SET`s on 16 slots | 238, 230, 239 | 222, 186, 243 | 430, 505, 396 |
+| the same on one slot | 363, 390, 332 | 468, 439, 440 | 429, 387, 432 |
+
+**Scattered `SET`s miss their aim of 0.6 of the direct rate.** The master is the limit, and a client's 16 writes still make about ten requests, each with its receipt. Only a request that spans one master's slots, or a receipt inside its write's entry, would change that.

@@ -39,6 +39,42 @@ Four races had to be closed. We found them by reading, and the tests' threads ca
 - **Subscriptions** are each thread's own. The nodes already count and order them for many proxies. A proxy can so get four copies of a message, and spreads the work of passing it on.
 - **Below feature level 9** all clients go to the first thread, since only that reads the masters' own clocks.
 
+## The figures
+
+These are three alternating runs of f52db039 and 49fe681a, on a quiet virtual machine of 32 EPYC cores. The proxy had four, each node four, and the clients eight. A fifth of the requests were writes. Thousands a second:
+
+| unpipelined | before | one thread | four |
+|---|---|---|---|
+| 256 clients | 111, 107, 107 | 38, 36, 42 | 142, 144, 155 |
+| the same on one master | 113, 103, 117 | 47, 42, 39 | 159, 175, 146 |
+| the same with only writes, on all masters | 99, 107, 108 | 42, 45, 44 | 123, 133, 141 |
+| 50 clients | 77, 78, 76 | 38, 32, 36 | 78, 83, 82 |
+| 16 clients | 32, 32, 30 | 24, 24, 32 | 52, 52, 52 |
+| one client that only reads | 4.0, 3.4, 3.4 | 3.2, 3.1, 4.5 | 3.2, 3.3, 4.6 |
+
+**That misses the aim of 350,000 by far.** A request took 25 µs of the proxy's cores, and 78% of that was the kernel's. Waking the sleeping clients alone took 23%, since an interrupt between cores is dear there. With no time in the proxy itself, those cores would end near 205,000.
+
+## Where a read's time goes
+
+Four proxies each served one master at the customer's rate of 18,750 a second, and then at 4,000. These are median reads in µs, of one run each, on the same machine. The first column shared the machine with other tenants.
+
+| | 18,750 | 4,000 |
+|---|---|---|
+| Valkey | 62 | 74 |
+| a stock client, directly | 182 | 114 |
+| the proxy before | 570 | |
+| one thread | 369 | 151 |
+| one that always asks the witnesses | 319 | |
+| one that never sleeps | | 100 |
+| two that do both | 167 | |
+| four threads | 721 | 227 |
+| the Rust client on four threads | 290 | 66 |
+| the same, always asking | 151 | |
+
+- **Sleep costs most.** A witnessed read can wake the proxy five times, and four threads each sleep more than one. So a thread now stays awake while a read is under way, if a core is spare.
+- **Senders stopped asking too soon.** They did once the datagrams would take a fifth of their time, and now do at half.
+- **The best number of threads is the least that keeps up.** Only moving connections between threads could give that. It needs a session's dates and login to move under the door's lock, and is not built.
+
 ## The tests
 
 The rig gives a proxy three runtimes, hands them connections in turn, and can stop any of them. [threads.rs](../crates/proxy/tests/proxy/threads.rs) has the scenes for that, and repeats those about order.

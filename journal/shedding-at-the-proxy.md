@@ -28,10 +28,15 @@ There were three lines, and in each everybody waited for longer than 0.5 s.
 | Give every connection that has closed already to the first thread (f52db039). | That thread drowned while the others accepted for it, until the process had no files left. They now go to each thread in runs of 1,024. |
 | Tell a long line from an outage by how many writes of its slot have ended meanwhile. | Built first. It missed the lines that move slowest, and those behind scripts. |
 | Open the gate after a tenth of a second without an answer. | Built first. A crowded machine has such gaps, and each let in half a second of work. |
+| Begin a connection that has closed at once, outside the 64 (a385bc51). | A turn then took over 0.5 s, so the next thousands had closed before they were accepted, and nobody could tell that they had waited. They now go first, but within the 64. |
 
 **The price** is an exception to the promise that an abandoned write runs unless it is contested. It needs a client that has waited for its reply, and so knows that the outcome is open.
 
 **A wrong guess.** We expected waiters that were woken again and again. A count showed under 100,000 waits for as many connections. The time went to the kernel, and a fifth to `malloc`.
+
+## A crowd that leaves
+
+15,000 idle clients are killed at once. Another client's longest wait was 560, 1,180 and 540 ms with one thread, and 410, 750 and 470 with four. Closing at most 256 in a turn made that 290, 220 and 300. The machine was very busy.
 
 ## Memory
 

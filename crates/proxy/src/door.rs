@@ -100,10 +100,7 @@ impl Porter<'_> {
                     let close = self.common.list.note_close(id);
                     _ = guest.close.set((close.number(), told_until));
                     let number = guest.number;
-                    move |it: &Rc<Proxy>| {
-                        it.hall.note_close(it, number, told_until);
-                        it.cluster.hang_ups.tell(id, close)
-                    }
+                    move |it: &Rc<Proxy>| it.hall.note_close(it, number, told_until, close)
                 });
             }
             door.note_told_until(began);

@@ -2,17 +2,18 @@
 //!
 //! It begins only a few in each turn, so a crowd of them does not hold up its other clients. Once the oldest has waited
 //! long, the newest go first, since only their clients are sure to wait for the reply. One whose client gives up
-//! meanwhile is closed unread (rule: overload-drops-the-given-up).
+//! meanwhile is closed unread (rule: overload-drops-the-given-up). One that has closed without waiting goes before
+//! all others, whose writes would wait for it.
 
 use crate::kernel::Accepted;
 use crate::listener::{Entrance, seat};
-use crate::machine::Routes;
+use crate::machine::{Close, Routes};
 use crate::pipeline::SHOWS_A_WAIT;
 use crate::seats::Guest;
 use crate::{Proxy, lock};
 use scatterback_protocol::Time;
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use std::sync::Arc;
 use tokio::sync::{Notify, Semaphore};
@@ -26,6 +27,8 @@ const CLOSED_IN_A_TURN: usize = 4 * IN_A_TURN;
 pub struct Hall {
     /// By their numbers.
     waiting: RefCell<BTreeMap<u64, Waiting>>,
+    /// Those of them that have closed, in that order.
+    departed: RefCell<VecDeque<u64>>,
     /// In this turn.
     begun: Cell<usize>,
     has_work: Notify,
@@ -38,12 +41,14 @@ struct Waiting {
     accepted: Accepted,
     entrance: Entrance,
     since: Instant,
+    close: Option<Close>,
 }
 
 impl Default for Hall {
     fn default() -> Hall {
         Hall {
             waiting: RefCell::default(),
+            departed: RefCell::default(),
             begun: Cell::new(0),
             has_work: Notify::new(),
             exit: Semaphore::new(CLOSED_IN_A_TURN),
@@ -64,6 +69,7 @@ impl Hall {
             accepted,
             entrance,
             since: Instant::now(),
+            close: None,
         };
         self.has_work.notify_one();
         match self.begun.get() < IN_A_TURN && self.waiting.borrow().is_empty() {
@@ -82,14 +88,16 @@ impl Hall {
         (self.waiting.take().into_values()).for_each(|it| self.begin(proxy, it));
     }
 
-    /// The client was still there at `open_at`. If it has not given up, later writes wait for what it has left.
-    pub fn note_close(&self, proxy: &Rc<Proxy>, number: u64, open_at: Time) {
-        let Some(waiting) = self.waiting.borrow_mut().remove(&number) else {
-            return;
+    /// For any client of this thread. It was still there at `open_at`.
+    pub fn note_close(&self, proxy: &Rc<Proxy>, number: u64, open_at: Time, close: Close) {
+        let Some(mut waiting) = self.waiting.borrow_mut().remove(&number) else {
+            return proxy.cluster.hang_ups.tell(close);
         };
         let arrived = (waiting.accepted.socket).last_arrival(Time(0), proxy.cluster.time());
         if arrived.is_none_or(|it| open_at < it + SHOWS_A_WAIT) {
-            return self.begin(proxy, waiting);
+            waiting.close = Some(close);
+            self.waiting.borrow_mut().insert(number, waiting);
+            return self.departed.borrow_mut().push_back(number);
         }
         lock(&waiting.guest.socket).take();
         proxy.common.seats.vacate(&waiting.guest);
@@ -122,6 +130,10 @@ impl Hall {
 
     fn next(&self) -> Option<Waiting> {
         let mut waiting = self.waiting.borrow_mut();
+        let mut departed = std::iter::from_fn(|| self.departed.borrow_mut().pop_front());
+        if let Some(first) = departed.find_map(|it| waiting.remove(&it)) {
+            return Some(first);
+        }
         let next = match waiting.first_key_value()?.1.since.elapsed() < SHOWS_A_WAIT {
             true => waiting.pop_first(),
             false => waiting.pop_last(),
@@ -131,6 +143,9 @@ impl Hall {
 
     fn begin(&self, proxy: &Rc<Proxy>, it: Waiting) {
         self.begun.update(|it| it + 1);
-        seat(proxy, it.guest, it.accepted, it.entrance)
+        seat(proxy, it.guest, it.accepted, it.entrance);
+        if let Some(close) = it.close {
+            proxy.cluster.hang_ups.tell(close);
+        }
     }
 }

@@ -101,8 +101,8 @@ impl HangUps {
     }
 
     /// The door has found this client's close.
-    pub fn tell(&self, id: u64, close: Close) {
-        if let Some(pipeline) = self.pipeline(id) {
+    pub fn tell(&self, close: Close) {
+        if let Some(pipeline) = self.pipeline(close.client()) {
             pipeline.host.has_hung_up.set();
             pipeline.host.output.note_hang_up();
             pipeline.look();

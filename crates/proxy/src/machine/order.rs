@@ -187,6 +187,10 @@ impl List {
 }
 
 impl Close {
+    pub fn client(&self) -> u64 {
+        self.0.listed.client
+    }
+
     /// That of the first command that its client has left.
     pub fn number(&self) -> Number {
         (self.0.number.0, 0)
