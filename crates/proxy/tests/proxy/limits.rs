@@ -198,6 +198,51 @@ pub fn the_requests_of_evicted_clients_count_against_the_limit_on_memory() {
     assert_eq!(client.read(1), "+OK");
 }
 
+#[test]
+fn an_evicted_clients_request_stays_charged_until_its_node_answers() {
+    let is_silent = Arc::new(AtomicBool::new(true));
+    let at_node = is_silent.clone();
+    let rig = Rig::with(
+        1,
+        |it| (it.buffer_bytes_max, it.timeout) = (4_000_000, Duration::from_secs(600)),
+        move |it| {
+            while it.command.starts_with("SET") && at_node.load(SeqCst) {
+                sleep(Duration::from_millis(10));
+            }
+            None
+        },
+    );
+    let set = |bytes| {
+        format!(
+            "*3\r\n$3\r\nSET\r\n$1\r\nk\r\n${bytes}\r\n{}\r\n",
+            "v".repeat(bytes)
+        )
+    };
+    let mut largest = rig.connect();
+    largest.0.write_all(set(1_000_000).as_bytes()).unwrap();
+    rig.await_request("SET", 0);
+    let hoard = || {
+        let mut client = rig.connect();
+        client.ask("MULTI", 1);
+        client
+            .0
+            .write_all(set(10_000).repeat(50).as_bytes())
+            .unwrap();
+        sleep(Duration::from_millis(20));
+        client
+    };
+    let hoarders = Vec::from_iter(std::iter::repeat_with(hoard).take(6));
+    assert!(largest.is_closed_by_the_proxy());
+    // Its request is what keeps the last from going on, and nobody else is evicted for that.
+    let stats = rig.stats();
+    assert_eq!((stats.evictions, stats.clients), (1, 7));
+    assert!((4_000_000..4_100_000).contains(&stats.buffer_bytes));
+    drop(hoarders);
+    is_silent.store(false, SeqCst);
+    assert!(crate::giving_up::await_clients(&rig, 0, 10));
+    assert_eq!(rig.stats().buffer_bytes, 0);
+}
+
 /// A client that has made many quick requests pipelines 400 slow ones.
 /// Returns how many of them the node has run by when another client is answered.
 fn slow_requests_run_before(name: &str, tag: &str, depth: usize) -> usize {
