@@ -100,6 +100,8 @@ pub struct Census {
     pub connections_held: usize,
     pub requests: u64,
     pub writes_left_out: u64,
+    /// Those that were dropped in an overload, since their clients had given up.
+    pub requests_shed: u64,
     pub buffer_bytes: usize,
     /// When a write was last refused for lack of memory.
     pub last_out_of_memory: Option<Time>,

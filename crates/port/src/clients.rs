@@ -10,7 +10,7 @@ use crate::line::Lane;
 use crate::output::Output;
 use crate::retries::Overtaken;
 use crate::scheduler::Scheduler;
-use crate::scouting;
+use crate::{scouting, shedding};
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
 use scatterback_commands::Host;
@@ -88,6 +88,8 @@ pub struct ClientStats {
     pub slow_requests: u64,
     /// How many writes of direct clients were left out as late.
     pub writes_left_out: u64,
+    /// How many requests were dropped in an overload, since their clients had given up.
+    pub requests_shed: u64,
     /// The work that all requests have been charged, in bytes copied.
     pub work: u64,
     /// The memory that counts against [`Config::buffer_bytes_max`].
@@ -281,6 +283,7 @@ impl Clients {
             requests,
             slow_requests,
             writes_left_out: self.shared.census.writes_left_out,
+            requests_shed: self.shared.census.requests_shed,
             work: self.work,
             jobs: self.shared.jobs.count(),
             job_bytes: self.shared.jobs.bytes(),
@@ -594,6 +597,11 @@ impl Clients {
         self.update(client, change);
         if has_hung_up(self) != before {
             self.has_news = true;
+            let connection = self.connections.get(client);
+            if connection.is_some_and(|it| shedding::sheds(it, &mut self.scheduler, now)) {
+                self.shared.census.requests_shed += 1;
+                return self.abort(client);
+            }
             self.shared.waiters.remove(client);
             self.shared.departed.join(client, now);
             self.schedule(client);

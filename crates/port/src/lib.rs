@@ -31,6 +31,7 @@ mod queue;
 mod retries;
 mod scheduler;
 mod scouting;
+mod shedding;
 
 pub use clients::{ClientStats, Clients};
 pub use latency::{CommandLatency, Latencies};

@@ -9,6 +9,8 @@ use scatterback_protocol::machine::ClientId;
 
 /// A shorter line is soon served, so nobody asks which slots it is waiting for.
 const CROWD: usize = 32;
+/// While the newest go first, the oldest still gets one turn in so many.
+const OLDEST_EVERY: u32 = 16;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Lane {
@@ -29,6 +31,7 @@ pub struct Line {
     /// By how much work each lane is ahead of the one that was served last.
     leads: [usize; LANES.len()],
     served: Lane,
+    hurried_turns: u32,
     /// A running majority vote on the slots that a crowd wants, and by how much this one is winning.
     favourite: (Slot, usize),
     /// For each [`ClientId`], whether its last input was for that slot. A request that was held, as each
@@ -69,11 +72,18 @@ impl Line {
 
     /// The next client, and whether it is still to be run.
     #[inline]
-    pub fn pop(&mut self) -> Option<(ClientId, bool)> {
+    pub fn pop(&mut self, newest_first: bool) -> Option<(ClientId, bool)> {
         self.served = self.next_lane()?;
         let least = self.leads[self.served as usize];
         self.leads = self.leads.map(|it| it.saturating_sub(least));
-        self.lanes[self.served as usize].pop()
+        let lane = &mut self.lanes[self.served as usize];
+        if newest_first && self.served != Lane::Unfinished {
+            self.hurried_turns = (self.hurried_turns + 1) % OLDEST_EVERY;
+            if self.hurried_turns > 0 {
+                return lane.pop_newest();
+            }
+        }
+        lane.pop()
     }
 
     /// The turn of the client that was last popped took so much work. One that was cut short counts for its
@@ -94,7 +104,7 @@ impl Line {
     }
 
     #[inline]
-    fn contains(&self, client: ClientId) -> bool {
+    pub fn contains(&self, client: ClientId) -> bool {
         self.lanes.iter().any(|it| it.contains(client))
     }
 
@@ -131,7 +141,7 @@ mod tests {
     /// Each of the crowd is held and comes back, as a read is.
     fn turns_before_other(line: &mut Line) -> usize {
         let mut turn = || {
-            let (client, _) = line.pop().unwrap();
+            let (client, _) = line.pop(false).unwrap();
             line.charge(client, 1000);
             (client != OTHER).then(|| line.push(client, Lane::Ordinary))
         };

@@ -40,6 +40,15 @@ impl ClientQueue {
         Some((client, std::mem::take(&mut self.is_queued[client.0])))
     }
 
+    /// The same for the last item, once the stale ones at the front are gone.
+    pub fn pop_newest(&mut self) -> Option<(ClientId, bool)> {
+        if !self.contains(*self.items.front()?) {
+            return self.pop();
+        }
+        let client = self.items.pop_back()?;
+        Some((client, std::mem::take(&mut self.is_queued[client.0])))
+    }
+
     pub fn remove(&mut self, client: ClientId) {
         if let Some(is_queued) = self.is_queued.get_mut(client.0) {
             *is_queued = false;

@@ -23,6 +23,8 @@ pub struct Scheduler {
     asleep: (BTreeMap<ClientId, Hold>, Time),
     /// Who had the last turn, and since when nobody else has had one.
     last_served: (ClientId, Time),
+    /// Until then the newest in line go first, since the oldest are about to give up.
+    pub hurry_until: Time,
 }
 
 impl Scheduler {
@@ -84,7 +86,7 @@ impl Scheduler {
     /// The next client in line, and whether it is still to be run.
     #[inline]
     pub fn next(&mut self, now: Time) -> Option<(ClientId, bool)> {
-        let (client, is_runnable) = self.line.pop()?;
+        let (client, is_runnable) = self.line.pop(now < self.hurry_until)?;
         if client != self.last_served.0 {
             self.last_served = (client, now);
         }

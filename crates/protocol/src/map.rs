@@ -119,7 +119,7 @@ pub struct Member {
     #[serde(skip)]
     pub is_drained: bool,
     /// It is draining, but keeps replicas for now, since too few other machines are up. It needs feature level 11.
-    #[cbor(n(30), default)]
+    #[cbor(n(22), default)]
     #[serde(skip)]
     pub is_needed: bool,
     /// It is *lending* its slots while it restarts, or did before this incarnation, and its next process may

@@ -342,7 +342,7 @@ pub enum ToMaster {
         #[n(3)]
         sizes: Vec<(Slot, Size)>,
         /// The slots that those sizes cover. A master that has got others since waits for the next manifest.
-        #[n(20)]
+        #[n(10)]
         covers: Option<Vec<crate::SlotRange>>,
         /// A counter of the store at which that end was on record.
         #[cbor(n(6), default)]

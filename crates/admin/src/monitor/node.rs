@@ -15,6 +15,7 @@ impl Snapshot for Report {
         let latencies = self.latencies.iter().map(|(command, it)| (command.name().as_str().into(), it.histogram, it.total));
         metrics.histograms(("node_request_seconds", "command"), latencies, "From a request's first run until its reply may be sent");
         metrics.counter("node_slow_requests", clients.slow_requests, "Requests that went into SLOWLOG");
+        metrics.counter("node_shed_requests", clients.requests_shed, "Requests of direct clients that gave up in an overload, before their turn");
         metrics.counter("node_late_writes", clients.writes_left_out, "Writes of direct clients that had hung up, and that would have undone a later write");
         metrics.gauge("node_jobs_under_way", clients.jobs, "Long requests that are running, or wait for their turn");
         metrics.gauge("node_job_bytes", clients.job_bytes, "Memory that counts against --job-memory");

@@ -37,6 +37,7 @@ mod rig;
 mod saving;
 mod scars;
 mod scripts;
+mod shedding;
 mod slowlog;
 mod snapshots;
 mod strings;

@@ -5,9 +5,9 @@ mod report;
 mod requests;
 
 use crate::harness::{Pace, Scratch, Sidecar, Waiting, block_on, print_report};
-use anyhow::Result;
+use anyhow::{Result, bail};
 use fastrand::Rng;
-use futures_util::future::{try_join, try_join_all};
+use futures_util::future::try_join_all;
 use pool::{Outcome, Pool, Tally};
 use report::{Report, Run};
 use requests::{Kind, Requests, Shape};
@@ -56,7 +56,7 @@ pub struct Overload {
     /// The length of the surge. The crash comes after a third of it
     #[arg(long, default_value_t = 9, value_parser = clap::value_parser!(u32).range(1..))]
     seconds: u32,
-    /// For each of the four measurements of the peak
+    /// For each measurement of the peak
     #[arg(long, default_value_t = 2.0)]
     peak_seconds: f64,
     /// The threads that send requests [default: a quarter of the cores]
@@ -116,9 +116,13 @@ impl Overload {
         let mut peak: f64 = 1.0;
         for clients in PEAK_CLIENTS {
             let time = Duration::from_secs_f64(self.peak_seconds);
-            peak = peak.max(senders.rate_of(clients.min(self.clients), time)?);
+            let rate = senders.rate_of(clients.min(self.clients), time)?;
+            if rate < peak * 0.9 {
+                break;
+            }
+            peak = peak.max(rate);
         }
-        std::thread::sleep(WINDOW * 4);
+        senders.await_calm(self.clients, USUAL_OF_PEAK * peak)?;
 
         let surge = WINDOWS_BEFORE..WINDOWS_BEFORE + 2 * self.seconds as usize;
         let began = Instant::now();
@@ -167,11 +171,23 @@ impl Senders<'_> {
         Ok(f64::from(counts.iter().sum::<u32>()) / time.as_secs_f64())
     }
 
+    /// The search for the peak may itself have overloaded the cluster.
+    fn await_calm(&self, clients: usize, rate: f64) -> Result<()> {
+        for _ in 0..60 {
+            let now = Instant::now();
+            let tally = &self.offer(clients, &[(rate, now..now + WINDOW * 2)], 1)?[0];
+            if tally.refused + tally.timed_out + tally.unsent == 0 {
+                return Ok(());
+            }
+        }
+        bail!("a minute after its peak, the cluster still fails requests at the usual load")
+    }
+
     /// Each load is a rate, and when it lasts. Returns a tally for each window from the start of the first.
     fn offer(
         &self,
         clients: usize,
-        loads: &[(f64, std::ops::Range<Instant>); 2],
+        loads: &[(f64, std::ops::Range<Instant>)],
         windows: usize,
     ) -> Result<Vec<Tally>> {
         let empty = || Vec::from_iter((0..windows).map(|_| Tally::default()));
@@ -194,7 +210,7 @@ impl Senders<'_> {
                 };
                 pace.run(|now| now < span.end, begin, end).await
             };
-            try_join(load(&loads[0]), load(&loads[1])).await?;
+            try_join_all(loads.iter().map(|it| load(it))).await?;
             Ok(tallies.take())
         })?;
         let mut sums = empty();
