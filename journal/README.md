@@ -59,6 +59,7 @@ master's keys waited until its whole log had been replayed.
 - [cut-off-coordinator.md](cut-off-coordinator.md): keeping a coordinator that is cut off with a few nodes from condemning the rest
 - [many-deaths.md](many-deaths.md): from a verdict to the manifests, for one death, a zone, and a thousand nodes
 - [standing-heirs.md](standing-heirs.md): keeping a living master's key directories warm, in one table that follows the cleaner
+- [heirs-apart.md](heirs-apart.md): standing heirs on 24 and 201 separate machines, and each node's own patience
 - [jurors-first.md](jurors-first.md): who names the standing heirs, and who is told first of a death
 - [without-a-coordinator.md](without-a-coordinator.md): why one crash need not stop every master while the coordinators
   are down
@@ -156,6 +157,7 @@ master's keys waited until its whole log had been replayed.
 - [speed.md](speed.md): where the time goes, and the aims that we miss
 - [saved-reads.md](saved-reads.md): why a read need not wait for another client's write
 - [busy-polling.md](busy-polling.md): when a node polls instead of sleeping
+- [port-threads.md](port-threads.md): one writer, and threads that own sockets and answer reads; why not several masters
 - [send-thread.md](send-thread.md): a second thread for sends, and when it does harm
 - [io-threads.md](io-threads.md): a pool of such threads, and fewer that poll, neither of which we kept
 - [replication-thread.md](replication-thread.md): taking replication off the thread that serves reads

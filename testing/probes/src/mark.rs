@@ -26,6 +26,8 @@ listed_enum! {
         ReadFromSaved,
         ReadWitnessed,
         ReadConfirmedAfterwards,
+        ReadAtSidePort,
+        SidePortGaveUp,
         WatchFailed,
         ConvoyArrived,
         JobCommitted,
