@@ -48,6 +48,7 @@ master's keys waited until its whole log had been replayed.
 
 - [separate-machines.md](separate-machines.md): faults on clusters of real machines, with the freeze for each class of key
 - [repeated-faults.md](repeated-faults.md): a fault every 10 s on slow machines
+- [overload.md](overload.md): the benchmark of twice the peak load, and the collapses that it showed
 - [under-stress.md](under-stress.md): overload, a shared disk, large values, and the pace of background copies
 - [moves-under-overload.md](moves-under-overload.md): putting off rebalancing while masters are overloaded, so that reads go on
 - [witnesses.md](witnesses.md): a safe read in one round trip, whose sender asks the head's backups beside it

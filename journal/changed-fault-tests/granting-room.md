@@ -6,3 +6,8 @@ Both asserted [what has been changed on purpose](../granting-room.md).
 - `a_restart_leaves_the_allowances_as_they_were_and_a_failure_does_not` became `allowances_outlast_restarts_coordinators_and_the_failures_that_they_left_room_for`. It demands that they end at the third failure, where it demanded that of the first.
 
 Five expected failures now pass with their steps unchanged: the large trim, the paused node, the old manifest, the replicas without a coordinator, and the draining node.
+
+## A helper that could not find an owner
+
+`after_a_loss_keys_are_refused_until_they_are_restored_or_released` asks a survivor who owns a slot. If that survivor had inherited the slot itself, it rightly answered `-TORN`, which the helper took for no answer.
+`Fixture::owner` now takes that, like `-UNAVAILABLE`, for the owner's own. The test's next step demands `-TORN` of the same node.

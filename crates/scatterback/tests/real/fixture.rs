@@ -150,7 +150,7 @@ impl Fixture {
                     assert_eq!(usize::from(slot), Slot::of(key.as_bytes()).index());
                     Ok(self.node_at(addr))
                 }
-                Err(error) if error.code() != Some("UNAVAILABLE") => Err(error),
+                Err(error) if !matches!(error.code(), Some("UNAVAILABLE" | "TORN")) => Err(error),
                 _ => Ok(node.into()),
             }
         })
