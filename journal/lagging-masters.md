@@ -41,8 +41,13 @@ Its date is in a trace, which could be lost in four ways. It was dropped for roo
 
 ## A reply that was taken before a hidden pause
 
-A client whose close may be stuck counts as there for 20 ms after it has taken a reply. Seed 333 of 1d1f6cce's parent undid a write: a proxy's clock was corrected within those 20 ms, and its next repeat claimed a sign of life from after the pause.
+A client whose close may be stuck counts as there for 20 ms after it has taken a reply. Seed 333 of 38ce6199 undid a write: a proxy's clock was corrected within those 20 ms, and its next repeat claimed a sign of life from after the pause.
 The earlier fix for seed 2952 had covered only the repeats before the correction. The time is now counted from the reply itself.
+
+## A refusal's time, after the clock has gone back
+
+In seed 6808 of 78299007, only two nodes were left, and one had hidden a pause. The cluster's time went back by 280 ms. A `-LATE` still named the earlier time, and the proxy kept that as its client's sign of life through 80 ms of retries, in which the client left.
+Such a time now counts for one attempt, and a master takes no sign of life from after the attempt's arrival.
 
 ## Writes that were dropped for no rival
 
@@ -66,3 +71,7 @@ The two minutes after a step back and nodes' clocks that differ by over a round 
 
 A proxy sends a blocked command again after a minute or a failover, and the node took that for a new one. The proxy now says so, if a node has answered nil or has had the command for 2 s.
 The time that the client has waited would not do, since it may have waited in an outage without ever being run, and `-WRONGTYPE` is then right. After a failover within the first 2 s it still gets that error, as if it had been sent a little later.
+
+## On real processes
+
+Four scenarios of the audit kept all 41 promises that they check, in 3.7 million requests and 135 faults on a busy machine (seed 70311, 60c59584). They were `short-hidden-pauses`, `hidden-pauses`, `hasty-clients` and `minority-clocks`. One clean run says little about a case that came once in 62,100.

@@ -39,3 +39,4 @@ Both bugs were older.
 ## Lists in scripts
 
 `PUBSUB CHANNELS` and `NUMPAT` in a proxy's script told of one node. They now use the same census as its counts, which asks every node. The names may take 1 MiB, and beyond that the script gets an error.
+On six real nodes with 20 channels and 7 patterns, a script found 4 and 1 at 0.5.0, and finds all now.

@@ -30,6 +30,7 @@ We considered `-MOVED` for slots that moved long ago. A node cannot tell which a
 
 **go-redis 8** sends no greeting, and we first thought that it could not be told from ioredis 5. But that begins each connection with a bare `info`, as its check for readiness.
 So a client without a name or a greeting that spells `watch` in lower case gets `-TRYAGAIN` too, unless it has begun so. The bug stays for a connection of go-redis 8 on which one of the first four commands is a bare `info`.
+Version 8.11.5 cannot read our `CLUSTER SLOTS`, nor that of Redis 7, so it needs a `ClusterSlots` function. With one that was out of date and no redirects, 156 of 200 `Watch`es falsely succeeded at 0.5.0, and none now.
 ioredis 5 with `enableReadyCheck: false` gets errors for a moved slot until it reads the map, which is safe.
 
 ## The needless nil

@@ -278,8 +278,13 @@ impl Clocks {
 
     /// For a stamp that is adopted. Adding `to_steady` to its times gives the cluster's, unless it is undated.
     #[inline]
-    pub fn time(&self, stamp: Stamp, to_steady: i64, arrived: Time, now: Time) -> Timed {
+    pub fn time(&self, mut stamp: Stamp, to_steady: i64, arrived: Time, now: Time) -> Timed {
         let offset = self.offset(now);
+        // A repeat may name a time of this node's from before the clock went back.
+        if stamp.seen > stamp.sent && stamp.seen != Time::NEVER && stamp.undated.is_none() {
+            let arrival = shifted(arrived, offset.saturating_sub(to_steady));
+            stamp.seen = stamp.seen.min(arrival.max(stamp.sent));
+        }
         let by = stamp
             .undated
             .map_or(to_steady.saturating_sub(offset), |_| 0);
@@ -315,6 +320,25 @@ impl Clocks {
             padding: self.offset(now) - self.proven_offset(now),
             has_lags: self.has_lags,
             ..Timed::local(stamp)
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_sign_of_life_is_from_after_the_writes_arrival() {
+        let ms = |it: u64| Time(it * 1_000_000);
+        let seen = ms(600);
+        let stamp = Stamp {
+            seen,
+            ..Stamp::fresh(ms(300), 1 << 63)
+        };
+        for (arrived, since) in [(310, 310), (700, 600), (290, 300)] {
+            let timed = Clocks::default().time(stamp, 0, ms(arrived), ms(800));
+            assert_eq!(timed.since, ms(since));
         }
     }
 }

@@ -37,9 +37,10 @@ pub struct Stamping {
     /// What its last attempt said.
     seen: Time,
     undated: Option<Undated>,
-    /// On the cluster's clock, the time of the last refusal, and of the last that its client has outlived.
+    /// On the cluster's clock, the time of the last refusal, and the same once its client has outlived that. That holds
+    /// for one attempt, since the clock may go back.
     refused_at: Cell<Time>,
-    outlived: Time,
+    outlived: Cell<Time>,
     is_repeat: bool,
     /// A pop must not take an element that has come since its client closed, however soon.
     pub has_no_grace: bool,
@@ -76,6 +77,7 @@ impl Stamping {
 
     /// Takes the failure of an attempt at the master with this clock.
     pub fn note_failure(&self, failure: &Error, master: &LinkClock, now: Time) {
+        self.outlived.take();
         match (failure, self.undated) {
             (Error::NoEffect(why), None) => {
                 self.refused_at.set(reading_in(why).unwrap_or_default())
@@ -232,7 +234,8 @@ impl Visit {
                     true => on_clock(clock, self.last_seen(), now) + GRACE,
                     false => Time::NEVER,
                 };
-                (it.seen, it.outlived) = (now, it.outlived.max(it.refused_at.get().min(latest)))
+                it.outlived.set(it.refused_at.get().min(latest));
+                it.seen = now
             }
             Verdict::WasThere(at) => it.seen = at,
             Verdict::Undecided | Verdict::Gone => return verdict,
@@ -269,7 +272,7 @@ impl Visit {
         let sign = self.visitor.borrow().seen(dates);
         Stamp {
             date: clock.at(dates.date),
-            seen: on_clock(clock, sign, it.seen).max(it.outlived),
+            seen: on_clock(clock, sign, it.seen).max(it.outlived.get()),
             deadline: match it.has_no_grace {
                 true => Time(0),
                 // A hidden pause may lie between any two times, so the grace is counted from its start.

@@ -83,6 +83,26 @@ fn nor_the_time_for_which_a_reply_counts_as_a_sign_of_life() {
     });
 }
 
+/// The cluster's time has gone back, so a refusal names one that lies far ahead.
+#[test]
+fn a_refusals_time_counts_as_a_sign_of_life_only_for_the_next_attempt() {
+    let is_over = Arc::new(AtomicBool::new(false));
+    let is_ready = is_over.clone();
+    let rig = Rig::real(
+        |_| {},
+        move |it| match it.repeats {
+            _ if !it.command.contains("old") || is_ready.load(SeqCst) => None,
+            0 => Some(format!("-LATE {} another client has written", 1u64 << 61)),
+            _ => Some("-TRYAGAIN later".into()),
+        },
+    );
+    let node = Node { rig, is_over };
+    drop(node.waiting("SET k old"));
+    sleep(PATIENCE);
+    node.write_elsewhere("SET k new");
+    assert_eq!(node.finally("GET k"), NEW);
+}
+
 /// The repeat names the master's time, which the proxy's clock has yet to reach.
 #[test]
 fn and_one_that_passes_a_repeat_just_after_a_hidden_pause() {
