@@ -2,13 +2,8 @@
 
 mod commits;
 mod config;
-mod gap;
-
-pub use commits::RunningCommit;
-pub use config::Config;
-pub use gap::{Gap, Outdated, Surveys};
-
 pub mod dates;
+mod gap;
 pub mod image;
 mod overhead;
 mod rollback;
@@ -16,6 +11,9 @@ mod size;
 mod stranded;
 mod turns;
 
+pub use commits::RunningCommit;
+pub use config::Config;
+pub use gap::{Gap, Outdated, Surveys};
 pub use rollback::Prefix;
 pub use stranded::drop_unsaved;
 
@@ -44,6 +42,8 @@ pub struct Log {
     pub reservations: Reservations,
     /// The log itself takes no notice of these.
     pub locks: crate::Locks,
+    /// Nor of this. It is here so that no side port can see the one without the other.
+    pub notice: scatterback_protocol::side::Notice,
     /// The log only forgets these, together with the keys that are settled.
     pub surveys: Surveys,
     /// What the check after a loss has found so far.
@@ -78,6 +78,7 @@ impl Log {
     pub fn new(config: Config) -> Log {
         Log {
             locks: Default::default(),
+            notice: Default::default(),
             surveys: Surveys::default(),
             outdated: Outdated::default(),
             reservations: Reservations::new(config.hash_seed),
