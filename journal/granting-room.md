@@ -48,6 +48,7 @@ If the last node survives, there is no outage. It used to run out of memory firs
 | slots go home | 30 | 0.8 s | 55% |
 
 Those 0.8 s were a heartbeat: the first nodes to return had been told that there was no room. A node whose limit rises from nothing is now told at once.
+On a machine with a load of 170, seven new keys were then still refused in the first 2 s, with 12 nodes and with 24.
 
 ## Old manifests
 

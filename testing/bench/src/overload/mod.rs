@@ -210,7 +210,7 @@ impl Senders<'_> {
                 };
                 pace.run(|now| now < span.end, begin, end).await
             };
-            try_join_all(loads.iter().map(|it| load(it))).await?;
+            try_join_all(loads.iter().map(&load)).await?;
             Ok(tallies.take())
         })?;
         let mut sums = empty();

@@ -54,7 +54,11 @@ impl Run {
         // The first window opens the connections, and the last already meets the surge.
         let before = &windows[1..surge.start - 1];
         let usual_p99_ms = before.iter().map(|it| it.p99_ms).fold(0.0, f64::max);
-        let is_calm = |it: &[Window]| it.iter().all(|it| it.p99_ms <= usual_p99_ms * USUAL_FACTOR);
+        let is_usual = |it: &Window| {
+            let failed = it.refused + it.timed_out + it.unsent;
+            it.p99_ms <= usual_p99_ms * USUAL_FACTOR && failed <= it.done / 100.0
+        };
+        let is_calm = |it: &[Window]| it.iter().all(is_usual);
         let back = windows[surge.end..].windows(CALM_WINDOWS).position(is_calm);
         let back_after_seconds = back.map(|it| it as f64 * WINDOW.as_secs_f64());
         let done_of_peak = of_peak(|it| it.done);
