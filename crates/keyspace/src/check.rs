@@ -510,10 +510,14 @@ impl Walk {
             entry.map_or(&[][..], |it| it.value)
         };
         let bytes = read(&pages.page_key(slot, number));
+        let own_tally = pages.tallies.get(number);
+        let tally = || own_tally.unwrap_or_else(|| read(&pages.tally_key(slot, number)));
         let is_branch = bytes.first().is_some_and(|&level| level > 0);
         self.has_met_scar |= log.scars(slot).is_some()
             && (log.is_lost(slot, &pages.page_key(slot, number))
-                || is_branch && log.is_lost(slot, &pages.tally_key(slot, number)));
+                || is_branch
+                    && own_tally.is_none()
+                    && log.is_lost(slot, &pages.tally_key(slot, number)));
         // A number that the header has yet to give out would be given to a second page.
         let fits = number < pages.next
             && self.visited.insert(number)
@@ -523,7 +527,7 @@ impl Walk {
             || !match bytes {
                 [] => false,
                 [0, items @ ..] => self.visit_leaf(number, items, expected.items),
-                _ => Branch::decode(bytes, read(&pages.tally_key(slot, number)))
+                _ => Branch::decode(bytes, tally())
                     .is_ok_and(|branch| self.visit_branch(branch, expected.items)),
             };
         bytes.len() * PAGE_BYTE_WORK

@@ -13,11 +13,11 @@
 
 use crate::item::Varint;
 use crate::outcome::{CORRUPT, Outcome, Stop};
-use crate::tree::Branch;
+use crate::tree::{Branch, RootTallies};
 use crate::view::View;
 use scatterback_log::{Kind, Write, hidden_tag};
 use scatterback_probes::Mark;
-use scatterback_protocol::Slot;
+use scatterback_protocol::{FeatureLevel, Slot};
 
 /// A collection has at most this many trees, and page `n` is the root of tree `n`.
 pub const TREES_MAX: u64 = 2;
@@ -35,6 +35,7 @@ pub struct Pages {
     /// the collection got its pages at feature level 4. It shows whether a page has gone back
     /// (rule: no-torn-transactions).
     pub sum: Option<u64>,
+    pub tallies: RootTallies,
 }
 
 #[derive(Clone, Copy)]
@@ -79,24 +80,34 @@ impl std::ops::Deref for PageKey {
 }
 
 impl Pages {
+    /// For finding the pages of a collection without its header.
+    pub fn with_id(id: u64) -> Pages {
+        Pages {
+            id,
+            next: 0,
+            sum: None,
+            tallies: RootTallies::NONE,
+        }
+    }
+
     /// Begins a new collection under `key`.
     pub fn create(keys: &mut View, key: &[u8]) -> Pages {
         let pages = Pages {
-            id: keys.next_seq().0,
             next: TREES_MAX,
             sum: keys.may_tie.then_some(0),
+            ..Pages::with_id(keys.next_seq().0)
         };
         pages.anchor_to(keys, key);
         pages
     }
 
     /// Records which key refers to these pages.
-    pub fn anchor_to(self, keys: &mut View, key: &[u8]) {
+    pub fn anchor_to(&self, keys: &mut View, key: &[u8]) {
         self.put_anchor(keys, key, &[]);
     }
 
     /// The key and the value of the anchor that these pages have while `key` refers to them.
-    pub fn live_anchor(self, slot: Slot, key: &[u8]) -> (Vec<u8>, Vec<u8>) {
+    pub fn live_anchor(&self, slot: Slot, key: &[u8]) -> (Vec<u8>, Vec<u8>) {
         let anchor_key = [&hidden_tag(slot)[..], &[ANCHOR], &self.id.to_le_bytes()].concat();
         (anchor_key, encode_anchor(key, &[]))
     }
@@ -107,15 +118,15 @@ impl Pages {
     }
 
     /// Whether a key with this value refers to these pages.
-    pub fn belong_to(self, kind: Kind, value: &[u8]) -> bool {
+    pub fn belong_to(&self, kind: Kind, value: &[u8]) -> bool {
         kind == Kind::Root && value.starts_with(&self.id.to_le_bytes())
     }
 
-    pub fn page_key(self, slot: Slot, number: u64) -> PageKey {
+    pub fn page_key(&self, slot: Slot, number: u64) -> PageKey {
         key_of((slot, self.id), number, false)
     }
 
-    pub fn tally_key(self, slot: Slot, number: u64) -> PageKey {
+    pub fn tally_key(&self, slot: Slot, number: u64) -> PageKey {
         key_of((slot, self.id), number, true)
     }
 
@@ -137,7 +148,7 @@ impl Pages {
     /// page that is merely not back yet holds the request.
     #[inline(always)]
     pub fn read<'log>(
-        self,
+        &self,
         keys: &mut View<'_, 'log>,
         number: u64,
         needs_counts: bool,
@@ -146,28 +157,39 @@ impl Pages {
             Ok([]) => Ok(Page::Leaf(&[])),
             Ok([0, items @ ..]) => Ok(Page::Leaf(items)),
             Ok(branch) if needs_counts => {
-                Branch::decode(branch, self.get(keys, TALLY, number)?).map(Page::Branch)
+                Branch::decode(branch, self.tally(keys, number)?).map(Page::Branch)
             }
             Ok(branch) => Branch::decode(branch, &[]).map(Page::Branch),
-            Err(held @ Stop::Held(..)) if needs_counts => {
-                self.get(keys, TALLY, number).and(Err(held))
-            }
+            Err(held @ Stop::Held(..)) if needs_counts => self.tally(keys, number).and(Err(held)),
             Err(stop) => Err(stop),
         }
     }
 
-    pub fn put_leaf(self, keys: &mut View, number: u64, items: &[u8]) {
+    fn tally<'log>(&self, keys: &mut View<'_, 'log>, number: u64) -> Outcome<&'log [u8]> {
+        match self.tallies.get(number) {
+            Some(codes) => Ok(keys.keep(codes)),
+            None => self.get(keys, TALLY, number),
+        }
+    }
+
+    pub fn put_leaf(&self, keys: &mut View, number: u64, items: &[u8]) {
         self.put(keys, PAGE, number, &[&[0], items]);
     }
 
     /// As [`Self::put_leaf`], for items that follow their level already.
-    pub fn put_kept_leaf<'a>(self, keys: &mut View<'a, '_>, number: u64, page: &'a [u8]) {
+    pub fn put_kept_leaf<'a>(&self, keys: &mut View<'a, '_>, number: u64, page: &'a [u8]) {
         let key = self.key(keys, PAGE, number);
         keys.put(key, Kind::Page, None, page);
     }
 
     /// Gives another collection this page, with all that is below it, under the same numbers.
-    pub fn copy_to(self, keys: &mut View, other: Pages, number: u64, level_above: u8) -> Outcome {
+    pub fn copy_to(
+        &self,
+        keys: &mut View,
+        other: &mut Pages,
+        number: u64,
+        level_above: u8,
+    ) -> Outcome {
         match self.read(keys, number, level_above > 1)? {
             Page::Leaf(items) => other.put_leaf(keys, number, items),
             Page::Branch(branch) if branch.level < level_above => {
@@ -186,16 +208,29 @@ impl Pages {
     }
 
     /// The branch's counts are up to date, so its tally starts afresh.
-    pub fn put_branch(self, keys: &mut View, number: u64, encoded: &[u8]) {
+    pub fn put_branch(&mut self, keys: &mut View, number: u64, encoded: &[u8]) {
         self.put(keys, PAGE, number, &[encoded]);
-        self.put_tally(keys, number, &[]);
+        self.put_tally(keys, number, &[], self.tallies.get(number).is_some());
     }
 
-    pub fn put_tally(self, keys: &mut View, number: u64, parts: &[&[u8]]) {
-        self.put(keys, TALLY, number, parts);
+    /// The caller must then store the header, which takes a root's tally if that `may_be_in_header`.
+    pub fn put_tally(
+        &mut self,
+        keys: &mut View,
+        number: u64,
+        parts: &[&[u8]],
+        may_be_in_header: bool,
+    ) {
+        // The header's sum shows where its tallies stop.
+        let may_be_in_header =
+            may_be_in_header && self.sum.is_some() && keys.level >= FeatureLevel::HEAVY_LOADS;
+        if !(may_be_in_header && self.tallies.put(number, parts)) {
+            self.tallies.forget(number);
+            self.put(keys, TALLY, number, parts);
+        }
     }
 
-    pub fn delete(self, keys: &mut View, number: u64, level: u8) {
+    pub fn delete(&self, keys: &mut View, number: u64, level: u8) {
         let key = self.key(keys, PAGE, number);
         keys.delete(key);
         if level > 0 {
@@ -203,35 +238,40 @@ impl Pages {
         }
     }
 
-    pub fn delete_tally(self, keys: &mut View, number: u64) {
+    pub fn delete_tally(&self, keys: &mut View, number: u64) {
         let key = self.key(keys, TALLY, number);
         keys.delete(key);
     }
 
     #[inline(never)]
-    fn get<'log>(self, keys: &mut View<'_, 'log>, purpose: u8, number: u64) -> Outcome<&'log [u8]> {
+    fn get<'log>(
+        &self,
+        keys: &mut View<'_, 'log>,
+        purpose: u8,
+        number: u64,
+    ) -> Outcome<&'log [u8]> {
         let key = PageKey::new(keys.hidden_prefix(purpose), [self.id, number]);
         Ok(keys.page(&key)?.unwrap_or_default())
     }
 
-    fn put(self, keys: &mut View, purpose: u8, number: u64, parts: &[&[u8]]) {
+    fn put(&self, keys: &mut View, purpose: u8, number: u64, parts: &[&[u8]]) {
         let (key, value) = (self.key(keys, purpose, number), keys.join(parts));
         keys.put(key, Kind::Page, None, value);
     }
 
     #[inline]
-    fn key<'a>(self, keys: &mut View<'a, '_>, purpose: u8, number: u64) -> &'a [u8] {
+    fn key<'a>(&self, keys: &mut View<'a, '_>, purpose: u8, number: u64) -> &'a [u8] {
         keys.keep(&PageKey::new(
             keys.hidden_prefix(purpose),
             [self.id, number],
         ))
     }
 
-    fn anchor_key<'a>(self, keys: &mut View<'a, '_>) -> &'a [u8] {
+    fn anchor_key<'a>(&self, keys: &mut View<'a, '_>) -> &'a [u8] {
         keys.join(&[&keys.hidden_prefix(ANCHOR), &self.id.to_le_bytes()])
     }
 
-    fn put_anchor(self, keys: &mut View, key: &[u8], unfreed: &[Unfreed]) {
+    fn put_anchor(&self, keys: &mut View, key: &[u8], unfreed: &[Unfreed]) {
         let value = encode_anchor(key, unfreed);
         let (anchor_key, value) = (self.anchor_key(keys), keys.keep(&value));
         keys.put(anchor_key, Kind::Anchor, None, value);
@@ -284,11 +324,7 @@ struct Unfreed {
 /// If the collection with this id is gone, deletes some of its pages, or at last its anchor.
 /// Returns whether there is more to delete.
 pub fn sweep(keys: &mut View, id: u64) -> Outcome<bool> {
-    let pages = Pages {
-        id,
-        next: 0,
-        sum: None,
-    };
+    let pages = Pages::with_id(id);
     let anchor_key = pages.anchor_key(keys);
     // Whatever a scar covers is left until that ends, when all older collections are looked at again.
     let anchor = keys.get_even_if_torn(anchor_key)?;

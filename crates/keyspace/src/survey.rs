@@ -37,11 +37,7 @@ pub fn step<'l>(
     unvisited: Option<Vec<u64>>,
     mut read: impl FnMut(&[u8]) -> Option<Option<Entry<'l>>>,
 ) -> Vec<u64> {
-    let pages = Pages {
-        id,
-        next: 0,
-        sum: None,
-    };
+    let pages = Pages::with_id(id);
     let mut read = |key: &[u8]| {
         Some(
             read(key)?

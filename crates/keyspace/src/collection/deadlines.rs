@@ -113,7 +113,7 @@ impl<'log> Deadlines<'log> {
             head: head_by_name(name),
             rest: name,
         };
-        let mut items = Item::decode_all(TREE.items_at(keys, pages, key)?);
+        let mut items = Item::decode_all(TREE.items_at(keys, &pages, key)?);
         let found = items.find(|&item| TREE.order.key(item) == key);
         Ok(found.and_then(|item| Varint::read(&mut item.value.get(size_of::<u64>()..)?)))
     }
@@ -153,7 +153,7 @@ impl<'log> Deadlines<'log> {
             None => tree::range_of_leaf(keys, self.inline, ranks, &mut found)?,
             Some(pages) => {
                 let len = 2 * self.count();
-                TREE.range(keys, pages, ranks, (&(0..len), len), &mut found)?
+                TREE.range(keys, &pages, ranks, (&(0..len), len), &mut found)?
             }
         }
         Ok(found.into_iter().filter_map(Deadlines::decode).collect())
@@ -311,7 +311,7 @@ impl<'log> Deadlines<'log> {
     /// How many deadlines are below this one.
     fn rank_of(&self, keys: &mut View<'_, 'log>, pages: Option<Pages>, at_ms: u64) -> Outcome<u64> {
         let Leaf { items, first_rank } = match pages {
-            Some(pages) => TREE.leaf(keys, pages, Target::Key(SortKey::at(at_ms)))?,
+            Some(pages) => TREE.leaf(keys, &pages, Target::Key(SortKey::at(at_ms)))?,
             None => Leaf {
                 items: self.inline,
                 first_rank: 0,
@@ -359,12 +359,12 @@ fn change_tree(keys: &mut View, pages: &mut Pages, all: &[Retiming]) -> Outcome 
     let target = |item| Target::Key(TREE.order.key(item));
     keys.prefetching(|keys| {
         keys.gather(&changes, |keys, it| {
-            TREE.leaf(keys, *pages, target(it.0)).map(drop)
+            TREE.leaf(keys, pages, target(it.0)).map(drop)
         })
     })?;
     for (item, is_put) in changes {
         let (path, new) = (
-            TREE.path(keys, *pages, target(item))?,
+            TREE.path(keys, pages, target(item))?,
             Item::encode_all(is_put.then_some(item)),
         );
         let edit = Edit::at_key(TREE.order, path.leaf.items, TREE.order.key(item), &new);

@@ -1,7 +1,7 @@
 //! What the header of a large list or stream keeps of its two ends, so that most pushes and pops write nothing else.
 //!
 //! New items *wait* in the header until they fill a leaf. Items that are taken from the tree are only *skipped*,
-//! until their whole leaf can go. Any other change first *settles* both ends, which leaves all to the tree.
+//! until their whole leaf can go. Any other change first *settles* both ends, which leaves all to the tree. So every change by rank is here.
 //!
 //! ```text
 //! | front: skipped, spare, count | bytes of the front's items | those items | the back's items | back: the same three |
@@ -10,13 +10,14 @@
 //! Each number has two bytes, and lies beside its end's items, so that a change is one edit of a patch. It needs
 //! feature level 11. See `journal/cheaper-writes.md`.
 
-use super::cost::EDIT_WORK;
+use super::cost::{BUILD_WORK, EDIT_WORK};
 use super::header::Shape;
+use super::names::find;
 use super::{Collection, Type};
 use crate::item::Item;
 use crate::order::SortKey;
 use crate::outcome::Outcome;
-use crate::tree::{self, Target};
+use crate::tree::{self, Edit, Leaf, Target};
 use crate::view::View;
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::FeatureLevel;
@@ -156,7 +157,7 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
         let inner = within(&ranks, before, live.end - live.start);
         if !inner.is_empty() {
             let inner = live.start + inner.start..live.start + inner.end;
-            (self.of.ranked()).range(keys, paged.pages, inner, (&live, paged.items), found)?;
+            (self.of.ranked()).range(keys, &paged.pages, inner, (&live, paged.items), found)?;
         }
         match within(&ranks, before + live.end - live.start, back.count.into()) {
             outer if outer.is_empty() => Ok(()),
@@ -227,7 +228,7 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
         end.drop_waiting(side, waiting as u16);
         if stored > 0 && end.spare == 0 {
             let rank = [live.start, live.end - 1][side];
-            let leaf = tree.leaf(keys, paged.pages, Target::Rank(rank))?;
+            let leaf = tree.leaf(keys, &paged.pages, Target::Rank(rank))?;
             let (before, all) = (
                 rank - leaf.first_rank,
                 Item::walk(leaf.items).count() as u64,
@@ -279,6 +280,63 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
         }
         if count > 0 {
             self.splice_leaf(keys, edge(self, 0), 0, (waiting, count.into()))?;
+        }
+        Ok(())
+    }
+
+    /// Removes up to `count` items from `rank` on, as far as they are in one leaf, and inserts
+    /// `new` there. Returns how many it removed.
+    pub(super) fn splice(
+        &mut self,
+        keys: &mut View<'a, 'log>,
+        rank: u64,
+        count: u64,
+        new: &[Item],
+    ) -> Outcome<u64> {
+        let new_bytes = new.iter().map(|item| item.encoded_bytes()).sum();
+        keys.check_record_size(new_bytes)?;
+        keys.charge(new.len() * BUILD_WORK / 4 + 2 * new_bytes)?;
+        self.settle(keys)?;
+        let encoded = Item::encode_all(new.iter().copied());
+        let (removed, only_leaf) = self.splice_leaf(keys, rank, count, (&encoded, new.len()))?;
+        self.finish_change(keys, only_leaf).map(|()| removed)
+    }
+
+    /// The same as one [edit](Self::edit), by the ranks of the tree, and with so many encoded items.
+    fn splice_leaf(
+        &mut self,
+        keys: &mut View<'a, 'log>,
+        rank: u64,
+        count: u64,
+        (new, added): (&[u8], usize),
+    ) -> Outcome<(u64, Option<&'log [u8]>)> {
+        let tree = self.of.ranked();
+        let path = self.path(keys, tree, Target::Rank(rank))?;
+        let Leaf { items, first_rank } = path.leaf;
+        let first = Item::walk(items).nth((rank - first_rank) as usize);
+        let start = first.map_or(items.len(), |(place, _)| place.start);
+        let (mut end, mut removed) = (start, 0);
+        for (place, item) in Item::walk(&items[start..]).take(count as usize) {
+            (end, removed) = (start + place.end, removed + 1);
+            self.forget_name(keys, item.name)?;
+        }
+        keys.charge(EDIT_WORK)?;
+        let (place, gain) = (start..end, added as i64 - removed as i64);
+        Ok((
+            removed,
+            self.edit(keys, tree, path, Edit { place, new, gain })?,
+        ))
+    }
+
+    /// Removes a name from the second tree, if there is one.
+    fn forget_name(&mut self, keys: &mut View<'a, 'log>, name: &[u8]) -> Outcome {
+        let (&[_, tree], Shape::Paged(_)) = (self.of.trees(), self.shape) else {
+            return Ok(());
+        };
+        let path = self.path(keys, tree, Target::Key(tree.order.key(Item::named(name))))?;
+        if let Some((place, _)) = find(path.leaf.items, name) {
+            let (new, gain) = (&[][..], -1);
+            self.edit(keys, tree, path, Edit { place, new, gain })?;
         }
         Ok(())
     }

@@ -3,7 +3,7 @@
 //! ```text
 //! Kind::Collection:  type, metadata, items
 //! Kind::Root:        id (8 bytes), type, metadata, number of items, their bytes, number of pages,
-//!                    perhaps its [`Ends`], and perhaps the sum of the items' hashes (8 bytes)
+//!                    perhaps its [`Ends`] or [`RootTallies`], and perhaps the sum of the items' hashes (8 bytes)
 //! ```
 //!
 //! The metadata is what a type keeps besides its items, such as a stream's last id. In its place, a
@@ -14,6 +14,7 @@ use super::deadlines::{Deadlines, Lane};
 use super::ends::Ends;
 use crate::item::{Item, Varint};
 use crate::pages::Pages;
+use crate::tree::RootTallies;
 use crate::types::Type;
 use scatterback_log::{FieldTimes, Kind, LaneTimes};
 
@@ -55,21 +56,27 @@ impl<'log> Header<'log> {
             Some(times) => decode_deadlines(times, &mut rest)?,
             None => Deadlines::NONE,
         };
+        let mut ends = Ends::default();
         let shape = match id.map(u64::from_le_bytes) {
             None => Shape::Whole(rest),
-            Some(id) => Shape::Paged(Paged {
-                items: Varint::read(&mut rest)?,
-                item_bytes: Varint::read(&mut rest)?,
-                pages: Pages {
-                    id,
-                    next: Varint::read(&mut rest)?,
-                    sum: rest.last_chunk().copied().map(u64::from_le_bytes),
-                },
-            }),
-        };
-        let ends = match (id, rest.split_last_chunk::<8>()) {
-            (Some(_), Some((ends @ [_, ..], _))) => Ends::decode(ends)?,
-            _ => Ends::default(),
+            Some(id) => {
+                let (items, item_bytes) = (Varint::read(&mut rest)?, Varint::read(&mut rest)?);
+                let mut pages = Pages::with_id(id);
+                pages.next = Varint::read(&mut rest)?;
+                if let Some((between, &sum)) = rest.split_last_chunk() {
+                    pages.sum = Some(u64::from_le_bytes(sum));
+                    match of.ranked().has_tally_in_header() {
+                        _ if between.is_empty() => {}
+                        true => pages.tallies = RootTallies::decode(between)?,
+                        false => ends = Ends::decode(between)?,
+                    }
+                }
+                Shape::Paged(Paged {
+                    pages,
+                    items,
+                    item_bytes,
+                })
+            }
         };
         Some(Header {
             of,
@@ -92,7 +99,7 @@ impl<'log> Header<'log> {
                 Kind::Collection,
                 join(&[start, self.metadata, self.deadlines.inline, items]),
             ),
-            Shape::Paged(paged) => {
+            Shape::Paged(ref paged) => {
                 let sum = paged.pages.sum.map(u64::to_le_bytes);
                 let (mut numbers, mut length) = ([0; 30], 0);
                 for number in [paged.items, paged.item_bytes, paged.pages.next] {
@@ -100,9 +107,14 @@ impl<'log> Header<'log> {
                 }
                 let (id, numbers) = (&paged.pages.id.to_le_bytes(), &numbers[..length]);
                 let sum = sum.as_ref().map_or(&[][..], |it| it);
-                let value = self.ends.encode(|[a, b, c, d, e]| {
-                    join(&[id, start, self.metadata, numbers, a, b, c, d, e, sum])
-                });
+                let value = match paged.pages.tallies.encode() {
+                    [[], _] => self.ends.encode(|[a, b, c, d, e]| {
+                        join(&[id, start, self.metadata, numbers, a, b, c, d, e, sum])
+                    }),
+                    [first, second] => {
+                        join(&[id, start, self.metadata, numbers, first, second, sum])
+                    }
+                };
                 (Kind::Root, value)
             }
         }
@@ -188,6 +200,23 @@ mod tests {
         for length in 0..stored.len() {
             assert!(Header::decode(Type::SortedSet, Kind::Root, &stored[..length]).is_none());
         }
+    }
+
+    #[test]
+    fn the_tallies_of_a_sorted_set_keep_their_bytes() {
+        let stored = b"\x07\0\0\0\0\0\0\0\x03\x64\x7f\x05\xff\x02\x04\x01checksum";
+        let header = Header::decode(Type::SortedSet, Kind::Root, stored).unwrap();
+        let Shape::Paged(Paged { pages, .. }) = header.shape else {
+            panic!("a root has pages");
+        };
+        assert_eq!(
+            [0, 1, 2].map(|it| pages.tallies.get(it)),
+            [None, Some(&[4, 1][..]), None]
+        );
+        assert_eq!(
+            header.encode(|it| it.concat()),
+            (Kind::Root, stored.to_vec())
+        );
     }
 
     #[test]

@@ -148,7 +148,7 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
                 {
                     return Ok(Some(item.value));
                 }
-                self.of.by_name().items_at(keys, paged.pages, key)?
+                self.of.by_name().items_at(keys, &paged.pages, key)?
             }
         };
         Ok(find(items, name).map(|(_, item)| item.value))
@@ -269,7 +269,7 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
         };
         let (tree, mut found) = (self.of.by_name(), Vec::new());
         loop {
-            let (items, end) = tree.items_and_end_at(keys, paged.pages, SortKey::at(cursor))?;
+            let (items, end) = tree.items_and_end_at(keys, &paged.pages, SortKey::at(cursor))?;
             let before = found.len();
             found.extend(Item::decode_all(items).filter(|&it| tree.order.key(it).head >= cursor));
             keys.charge((found.len() - before) * BUILD_WORK)?;
@@ -300,7 +300,7 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
     fn leaf(&self, keys: &mut View<'a, 'log>, target: Target) -> Outcome<Leaf<'log>> {
         match self.shape {
             Shape::Whole(_) => Ok(self.path(keys, self.of.ranked(), target)?.leaf),
-            Shape::Paged(paged) => self.of.ranked().leaf(keys, paged.pages, target),
+            Shape::Paged(paged) => self.of.ranked().leaf(keys, &paged.pages, target),
         }
     }
 
@@ -310,7 +310,7 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
                 keys.count_items(items);
                 keys.charge(0).map(|()| Path::to_only_leaf(items))
             }
-            Shape::Paged(paged) => tree.path(keys, paged.pages, target),
+            Shape::Paged(paged) => tree.path(keys, &paged.pages, target),
         }
     }
 
@@ -530,10 +530,14 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
             keys.check_record_size(paged.item_bytes as usize * self.of.trees().len())?;
             keys.expect_writes(self.of.pages_for(paged.item_bytes, paged.items) as usize * 3 / 2)?;
             let source = paged.pages;
-            paged.pages.id = Pages::create(keys, key).id;
+            paged.pages = Pages {
+                next: source.next,
+                sum: source.sum,
+                ..Pages::create(keys, key)
+            };
             let of_deadlines = (self.deadlines.count() > 0).then_some(&deadlines::TREE);
             keys.gather(self.of.trees().iter().chain(of_deadlines), |keys, tree| {
-                source.copy_to(keys, paged.pages, tree.root, u8::MAX)
+                source.copy_to(keys, &mut paged.pages, tree.root, u8::MAX)
             })?;
         }
         copy.store(keys);
@@ -704,63 +708,6 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
             only_leaf = self.edit(keys, tree, path, edit)?;
         }
         (self.finish_change(keys, only_leaf)).map(|()| old.map(|it| it.value))
-    }
-
-    /// Removes up to `count` items from `rank` on, as far as they are in one leaf, and inserts
-    /// `new` there. Returns how many it removed.
-    fn splice(
-        &mut self,
-        keys: &mut View<'a, 'log>,
-        rank: u64,
-        count: u64,
-        new: &[Item],
-    ) -> Outcome<u64> {
-        let new_bytes = new.iter().map(|item| item.encoded_bytes()).sum();
-        keys.check_record_size(new_bytes)?;
-        keys.charge(new.len() * BUILD_WORK / 4 + 2 * new_bytes)?;
-        self.settle(keys)?;
-        let encoded = Item::encode_all(new.iter().copied());
-        let (removed, only_leaf) = self.splice_leaf(keys, rank, count, (&encoded, new.len()))?;
-        self.finish_change(keys, only_leaf).map(|()| removed)
-    }
-
-    /// The same as one [edit](Self::edit), by the ranks of the tree, and with so many encoded items.
-    fn splice_leaf(
-        &mut self,
-        keys: &mut View<'a, 'log>,
-        rank: u64,
-        count: u64,
-        (new, added): (&[u8], usize),
-    ) -> Outcome<(u64, Option<&'log [u8]>)> {
-        let tree = self.of.ranked();
-        let path = self.path(keys, tree, Target::Rank(rank))?;
-        let Leaf { items, first_rank } = path.leaf;
-        let first = Item::walk(items).nth((rank - first_rank) as usize);
-        let start = first.map_or(items.len(), |(place, _)| place.start);
-        let (mut end, mut removed) = (start, 0);
-        for (place, item) in Item::walk(&items[start..]).take(count as usize) {
-            (end, removed) = (start + place.end, removed + 1);
-            self.forget_name(keys, item.name)?;
-        }
-        keys.charge(EDIT_WORK)?;
-        let (place, gain) = (start..end, added as i64 - removed as i64);
-        Ok((
-            removed,
-            self.edit(keys, tree, path, Edit { place, new, gain })?,
-        ))
-    }
-
-    /// Removes a name from the second tree, if there is one.
-    fn forget_name(&mut self, keys: &mut View<'a, 'log>, name: &[u8]) -> Outcome {
-        let (&[_, tree], Shape::Paged(_)) = (self.of.trees(), self.shape) else {
-            return Ok(());
-        };
-        let path = self.path(keys, tree, Target::Key(tree.order.key(Item::named(name))))?;
-        if let Some((place, _)) = find(path.leaf.items, name) {
-            let (new, gain) = (&[][..], -1);
-            self.edit(keys, tree, path, Edit { place, new, gain })?;
-        }
-        Ok(())
     }
 
     /// Changes one tree. Returns its items if they are now in one leaf. The caller must call

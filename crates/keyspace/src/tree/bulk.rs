@@ -296,7 +296,7 @@ impl<'c, 'log> Changer<'_, 'c, 'log> {
 
     /// If only a few counts have changed, notes that in the branch's tally, and returns their sum.
     fn put_tally(
-        &self,
+        &mut self,
         keys: &mut View,
         page: u64,
         branch: &Branch,
@@ -315,7 +315,7 @@ impl<'c, 'log> Changer<'_, 'c, 'log> {
                 let code = branch.tally_code(child, gain)?;
                 codes.extend(std::iter::repeat_n(code, gain.unsigned_abs() as usize));
             }
-            self.pages.put_tally(keys, page, &[&codes]);
+            (self.pages).put_tally(keys, page, &[&codes], self.tree.has_tally_in_header());
         }
         Some(gains().sum())
     }

@@ -9,9 +9,11 @@ mod branch;
 mod bulk;
 mod column;
 mod node;
+mod tallies;
 
 pub use branch::Branch;
 pub use bulk::Change;
+pub use tallies::RootTallies;
 
 use crate::item::Item;
 use crate::order::{Order, SortKey};
@@ -82,7 +84,7 @@ impl Tree {
     pub fn items_at<'log>(
         self,
         keys: &mut View<'_, 'log>,
-        pages: Pages,
+        pages: &Pages,
         key: SortKey,
     ) -> Outcome<&'log [u8]> {
         Ok(self
@@ -94,7 +96,7 @@ impl Tree {
     pub fn items_and_end_at<'log>(
         self,
         keys: &mut View<'_, 'log>,
-        pages: Pages,
+        pages: &Pages,
         key: SortKey,
     ) -> Outcome<(&'log [u8], Option<SortKey<'log>>)> {
         let mut end = None;
@@ -107,7 +109,7 @@ impl Tree {
     pub fn leaf<'log>(
         self,
         keys: &mut View<'_, 'log>,
-        pages: Pages,
+        pages: &Pages,
         target: Target,
     ) -> Outcome<Leaf<'log>> {
         self.descend(keys, pages, target, true, |_| {})
@@ -116,7 +118,7 @@ impl Tree {
     pub fn path<'log>(
         self,
         keys: &mut View<'_, 'log>,
-        pages: Pages,
+        pages: &Pages,
         target: Target,
     ) -> Outcome<Path<'log>> {
         let mut steps = Vec::with_capacity(4);
@@ -129,7 +131,7 @@ impl Tree {
     pub fn range<'log>(
         self,
         keys: &mut View<'_, 'log>,
-        pages: Pages,
+        pages: &Pages,
         ranks: Range<u64>,
         (live, len): (&Range<u64>, u64),
         found: &mut Vec<Item<'log>>,
@@ -179,17 +181,17 @@ impl Tree {
             let most = self.bytes_max(keys, node.level());
             let weight = node.weight(most);
             let neighbour = match has_shrunk && (1..most / 3).contains(&weight) {
-                true => small_neighbour(keys, *pages, &step, &node, most)?,
+                true => small_neighbour(keys, pages, &step, &node, most)?,
                 false => None,
             };
             if neighbour.is_none() && weight > 0 && node.fits(keys, most) {
                 match node.level() {
                     0 => pages.put_kept_leaf(keys, page, edited),
-                    _ => put(keys, *pages, step.branch.page(step.child), &node),
+                    _ => put(keys, pages, step.branch.page(step.child), &node),
                 }
                 self.add_page(pages, step.branch.page(step.child), &node);
                 for step in path.steps.iter().chain([&step]) {
-                    step.count(keys, *pages, edit.gain);
+                    step.count(keys, pages, edit.gain, self.has_tally_in_header());
                 }
                 return Ok(None);
             }
@@ -248,7 +250,7 @@ impl Tree {
     fn descend<'log>(
         self,
         keys: &mut View<'_, 'log>,
-        pages: Pages,
+        pages: &Pages,
         target: Target,
         needs_counts: bool,
         mut visit: impl FnMut(Step<'log>),
@@ -310,11 +312,12 @@ impl Tree {
             pages.delete(keys, only, node.level());
             self.subtract_page(pages, only, &node);
         }
-        put(keys, *pages, self.root, &node);
+        put(keys, pages, self.root, &node);
         self.add_page(pages, self.root, &node);
         let Node::Leaf(items) = node else {
             return Ok(None);
         };
+        pages.tallies.forget(self.root);
         if old_level > 0 {
             pages.delete_tally(keys, self.root);
         }
@@ -354,7 +357,7 @@ impl Tree {
                 .map(|(_, page)| page);
             let page = kept.unwrap_or_else(|| {
                 let page = reusable.next().unwrap_or_else(|| pages.allocate());
-                put(keys, *pages, page, &part.node);
+                put(keys, pages, page, &part.node);
                 page
             });
             self.add_page(pages, page, &part.node);
@@ -394,6 +397,11 @@ impl Tree {
         if let (Order::Position, Node::Leaf(items)) = (self.order, node) {
             pages.add_to_sum(|| self.sum_of_leaf(page, items).wrapping_neg());
         }
+    }
+
+    /// The header of a list or a stream has its ends in that place.
+    pub fn has_tally_in_header(self) -> bool {
+        matches!(self.order, Order::Hash | Order::Value)
     }
 
     /// With tiny segments, as in the simulator, pages are tiny too, so that a path fits a record.
@@ -452,7 +460,7 @@ impl<'v> Path<'v> {
 
 impl Step<'_> {
     /// Notes that the child has gained so many items.
-    fn count(&self, keys: &mut View, pages: Pages, gain: i64) {
+    fn count(&self, keys: &mut View, pages: &mut Pages, gain: i64, may_be_in_header: bool) {
         if gain == 0 {
             return;
         }
@@ -461,7 +469,12 @@ impl Step<'_> {
                 1 => &[code][..],
                 times => &vec![code; times],
             };
-            return pages.put_tally(keys, self.page, &[self.branch.tally, codes]);
+            return pages.put_tally(
+                keys,
+                self.page,
+                &[self.branch.tally, codes],
+                may_be_in_header,
+            );
         }
         Mark::TallyFolded.hit();
         let mut children = children_of(keys, &self.branch);
@@ -501,7 +514,7 @@ impl<'e> Edit<'e> {
     }
 }
 
-fn put(keys: &mut View, pages: Pages, page: u64, node: &Node) {
+fn put(keys: &mut View, pages: &mut Pages, page: u64, node: &Node) {
     match node {
         Node::Leaf(items) => pages.put_leaf(keys, page, items),
         Node::Branch(level, children) => {
@@ -513,7 +526,7 @@ fn put(keys: &mut View, pages: Pages, page: u64, node: &Node) {
 /// A sibling next to `node` with which it would fit one page, and still leave room to grow.
 fn small_neighbour<'log>(
     keys: &mut View<'_, 'log>,
-    pages: Pages,
+    pages: &Pages,
     parent: &Step,
     node: &Node,
     most: usize,
@@ -539,7 +552,7 @@ fn small_neighbour<'log>(
 /// The ranks are counted from the first item below `page`.
 fn range_below<'log>(
     keys: &mut View<'_, 'log>,
-    pages: Pages,
+    pages: &Pages,
     page: u64,
     level_above: u8,
     ranks: Range<u64>,
@@ -564,7 +577,7 @@ fn range_below<'log>(
 /// Adds the items that are so far from one end, inwards. Each that is passed brings the others nearer.
 fn edge_below<'log>(
     keys: &mut View<'_, 'log>,
-    pages: Pages,
+    pages: &Pages,
     (page, level_above): (u64, u8),
     is_back: bool,
     wanted: &mut Range<u64>,

@@ -222,6 +222,17 @@ impl Store {
         mut visit: impl FnMut(Option<Encoded<'a>>),
     ) -> Option<u32> {
         let hidden_bit = self.index.hidden_bit();
+        // So that their cache misses overlap.
+        self.index.scan(
+            slot,
+            cursor,
+            count.min(4 * PREFETCH_KEYS),
+            |hash, location| {
+                if hash & hidden_bit == 0 {
+                    prefetch_lines(self.buffers.bytes_at(location), 0..SMALL_LINES);
+                }
+            },
+        );
         self.index.scan(slot, cursor, count, |hash, location| {
             visit((hash & hidden_bit == 0).then(|| self.entry(location).verified()))
         })

@@ -54,7 +54,10 @@ fn captured(rig: &Rig) -> Option<String> {
 
 /// An id, a type with its metadata, three numbers and a sum.
 fn has_old_length(header: &[u8]) -> bool {
-    let metadata = [0, 0, 0, 0, 40, 8, 64][usize::from(header[8])];
+    // A hash's deadlines have numbers of their own.
+    let Some(metadata) = [0, 0, 0, 0, 40, 8, 64].get(usize::from(header[8])) else {
+        return true;
+    };
     let numbers = &header[9 + metadata..header.len() - 8];
     numbers.iter().filter(|&&it| it < 0x80).count() == 3
 }
@@ -69,7 +72,7 @@ fn compare(step: Step) {
             let [old, new] = rigs.each_mut().map(|it| ask(it, &command));
             assert!(old.0 == new.0, "{number}: {command}: {old:.99?} {new:.99?}");
             entries = [entries[0] + old.1, entries[1] + new.1];
-            // An older build would take the ends for the sum.
+            // An older build would take the ends or the tallies for the sum.
             let header = rigs[0].host.log.get(Slot::of(b"k"), KEY.as_bytes());
             assert!(header.is_none_or(|it| it.kind != Kind::Root || has_old_length(it.value)));
             if number % 97 == 0 {
@@ -162,6 +165,53 @@ fn on_stream(rng: &mut Rng, grows: bool, number: usize) -> String {
         92 => "XRANGE KEY - +".into(),
         _ => "XLEN KEY".into(),
     }
+}
+
+fn on_board(rng: &mut Rng, grows: bool, _: usize) -> String {
+    let (rank, score) = (rng.i32(-900..900), rng.u32(..500));
+    match rng.u8(..100) {
+        0..50 if grows => format!("ZADD KEY {score} {}", text(rng)),
+        0..30 => format!("ZPOPMIN KEY {}", rng.usize(1..9)),
+        30..60 => format!("ZREM KEY {}", text(rng)),
+        60..62 => format!(
+            "ZREM KEY {}",
+            Vec::from_iter((0..20).map(|_| text(rng))).join(" ")
+        ),
+        62 => format!("ZREMRANGEBYRANK KEY {rank} {}", rank + 17),
+        63..75 => format!("ZRANK KEY {}", text(rng)),
+        75..90 => format!("ZRANGE KEY {rank} {} WITHSCORES", rank + 5),
+        90 if rng.u8(..4) == 0 => rarity(rng).into(),
+        _ => format!("ZCOUNT KEY {score} +inf"),
+    }
+}
+
+/// The deadlines are in a second tree.
+fn on_hash(rng: &mut Rng, grows: bool, _: usize) -> String {
+    let (field, fields) = (
+        text(rng),
+        Vec::from_iter((0..30).map(|_| text(rng))).join(" "),
+    );
+    match rng.u8(..100) {
+        0..50 if grows => format!("HSET KEY {field} v"),
+        0..40 => format!("HDEL KEY {fields}"),
+        40..65 => format!("HEXPIRE KEY {} FIELDS 1 {field}", 1000 + rng.u32(..1000)),
+        65..68 => format!("HEXPIRE KEY 5000 FIELDS 30 {fields}"),
+        68..72 => format!("HPERSIST KEY FIELDS 30 {fields}"),
+        72..85 => format!("HEXPIRETIME KEY FIELDS 30 {fields}"),
+        85 if rng.u8(..4) == 0 => rarity(rng).into(),
+        86 => "HGETALL KEY".into(),
+        _ => "HLEN KEY".into(),
+    }
+}
+
+#[test]
+fn a_sorted_set_with_tallies_in_its_header_gives_the_answers_of_one_without() {
+    compare(on_board);
+}
+
+#[test]
+fn so_does_a_hash_with_deadlines() {
+    compare(on_hash);
 }
 
 #[test]
