@@ -162,6 +162,8 @@ fn batches_of_changes_keep_a_sorted_set_right_and_its_pages_filled() {
             for (rank, name) in names.iter().enumerate().step_by(97) {
                 assert_eq!(count(&mut rig, &format!("ZRANK k {name}")), rank);
             }
+            // The pages of a set that was built anew are freed beside clients only as time passes.
+            rig.wait_ms(100);
             assert!(rig.count(Kind::Page) < 100 + names.len() / 2);
         }
     }
