@@ -40,7 +40,8 @@ impl Announcements {
 /// To be called when the commit has just been decided. Returns how many keys it has gone through.
 pub(crate) fn announce(log: &mut Log, slot: Slot, commit: u64, shared: &mut Shared) -> usize {
     shared.new_keys.lose_track();
-    let wanted = shared.watches.keys().len() + shared.waiters.awaited().len();
+    let wanted =
+        shared.watches.keys().len() + shared.waiters.keys() + shared.waiters.bells.keys().len();
     let staged = log.intent_count(slot, commit);
     if staged.min(wanted) > KEYS_AT_ONCE {
         shared.announcements.0.push(Announcement {

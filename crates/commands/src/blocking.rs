@@ -8,6 +8,7 @@
 //! The close of a proxy's client does not show here. So its waiter gets an offer in place of an element.
 
 use crate::arguments::Args;
+use crate::bells::Bells;
 use crate::claims::Claims;
 use crate::host::{Access, Host};
 use crate::jobs::{self, Task};
@@ -106,6 +107,7 @@ pub struct Proxied {
 #[derive(Default)]
 pub struct Waiters {
     pub(crate) claims: Claims,
+    pub bells: Bells,
     by_client: BTreeMap<ClientId, Waiter>,
     /// For each key, its clients by their tickets: first come, first served.
     by_key: BTreeMap<Vec<u8>, Line>,
@@ -272,7 +274,12 @@ fn is_all_set_aside<'a>(
                 .expect("it has a door");
             for key in &wait.blocked.keys {
                 let owed = stocks.iter().find(|it| it.key == key).map(|it| it.owed);
-                (waiters.claims).add(client, key, since, owed.unwrap_or(Owed::Element));
+                (waiters.claims).add(
+                    client,
+                    key,
+                    since,
+                    (owed.unwrap_or(Owed::Element), popped_type(command)),
+                );
             }
             let reading = request.shared.written.clocks.reading(now);
             Err(Stop::Refused(late(reading).into()))
@@ -287,6 +294,15 @@ fn is_all_set_aside<'a>(
     }
 }
 
+/// None for a command on streams.
+fn popped_type(command: &Command) -> Option<Type> {
+    match command.end {
+        _ if command.keys == Keys::Streams => None,
+        Some(End::Scores) => Some(Type::SortedSet),
+        _ => Some(Type::List),
+    }
+}
+
 /// Those of its keys that have something for a command that pops.
 fn stocks_of<'a>(
     call: &mut Call<'a, '_>,
@@ -294,12 +310,8 @@ fn stocks_of<'a>(
     args: Args<'a>,
 ) -> Outcome<Vec<Stock<'a>>> {
     call.args = args;
-    if command.keys == Keys::Streams {
+    let Some(of) = popped_type(command) else {
         return deliveries::undelivered(call);
-    }
-    let of = match command.end == Some(End::Scores) {
-        true => Type::SortedSet,
-        false => Type::List,
     };
     let moves = command.destination(args).is_some();
     let mut stocks = Vec::new();
@@ -444,6 +456,7 @@ impl Waiters {
             if write.kind == Kind::Tombstone && !self.claims.is_empty() {
                 self.claims.note_emptied(write.key);
             }
+            self.bells.note(write);
             let Some(line) = self.by_key.get_mut(write.key) else {
                 continue;
             };
@@ -488,8 +501,8 @@ impl Waiters {
     }
 
     /// Those that anybody waits for.
-    pub fn awaited(&self) -> impl ExactSizeIterator<Item = &[u8]> {
-        self.by_key.keys().map(Vec::as_slice)
+    pub fn awaited(&self) -> impl Iterator<Item = &[u8]> {
+        (self.by_key.keys().map(Vec::as_slice)).chain(self.bells.keys())
     }
 
     /// Offers a key to its line, from the first client on.

@@ -49,7 +49,7 @@ pub struct Claims {
 #[derive(Default)]
 struct Claimed {
     key: Vec<u8>,
-    ends: BTreeMap<(Time, ClientId), Owed>,
+    ends: BTreeMap<(Time, ClientId), (Owed, Option<Type>)>,
     /// When a removal first had to wait, since the key was last empty or had a new claim.
     in_the_way_since: Option<Time>,
 }
@@ -64,8 +64,9 @@ impl Claims {
         (self.by_key.get(&hash(key))).is_some_and(|it| it.stands(now))
     }
 
-    /// Makes a claim, or renews it, as of that time. Beyond the limit on memory it does nothing.
-    pub fn add(&mut self, client: ClientId, key: &[u8], since: Time, owed: Owed) {
+    /// Makes a claim, or renews it, as of that time. With a type, it is void while the key has another. Beyond the limit on
+    /// memory it does nothing.
+    pub fn add(&mut self, client: ClientId, key: &[u8], since: Time, owed: (Owed, Option<Type>)) {
         let (hash, end) = (hash(key), since + TERM);
         if self.bytes > BYTES_MAX && !self.by_client.contains_key(&(client, hash)) {
             return;
@@ -126,7 +127,10 @@ impl Claims {
             return false;
         };
         (log.get(Slot::of(&claimed.key), &claimed.key)).is_some_and(|it| {
+            let (found, claims) = (Type::of(it.kind, it.value), claimed.ends.iter().rev());
+            let mut wanted = claims.take_while(|(it, _)| now < it.0).map(|(_, it)| it.1);
             matches!(Type::name_of(it.kind, it.value), "list" | "zset" | "stream")
+                && wanted.any(|it| it.is_none() || it == found)
         }) && now < *claimed.in_the_way_since.get_or_insert(now) + patience(removal)
             && !Mutant::RemovalPassesWaiter.is_on()
     }
@@ -142,7 +146,7 @@ impl Claimed {
         let written = remover.writes.iter().rfind(|it| it.key == self.key);
         let stream = written.and_then(|it| stream::extent_of(it.kind, it.value));
         let mut standing = self.ends.iter().rev().take_while(|(it, _)| now < it.0);
-        standing.any(|(&(end, _), &owed)| match (owed, removal, stream) {
+        standing.any(|(&(end, _), &(owed, _))| match (owed, removal, stream) {
             (Owed::Any, ..) => !remover.has_departed,
             _ if remover.since + patience(removal) <= now => false,
             (Owed::Element, Removal::Routine, None) => end <= remover.since + TERM,

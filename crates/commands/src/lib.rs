@@ -32,6 +32,7 @@
 //! | `sizes` | the sizes and rates of settings |
 
 pub mod announcing;
+mod bells;
 pub mod blocking;
 mod claims;
 pub mod commit;

@@ -278,7 +278,7 @@ impl<'a> Request<'a> {
         let needs_no_append = effects.writes.is_empty()
             || effects
                 .only_expiries
-                .is_some_and(|at_ms| self.may_expire_unwritten(at_ms));
+                .is_some_and(|at_ms| self.may_expire_unwritten(at_ms, &effects.writes));
         let traced = timed.as_ref().map_or(Ok(None), |timed| {
             let place = (slot, final_above);
             admission::date(self, timed, place, &mut effects, needs_no_append)
@@ -551,8 +551,11 @@ impl<'a> Request<'a> {
     /// the expiry watermark has passed them. If it has not, it soon will. Holding the request would
     /// hold up its whole connection.
     #[cold]
-    fn may_expire_unwritten(&mut self, at_ms: u64) -> bool {
-        matches!(self.host.writes(), Writes::Refused(_)) && self.host.reach_expiry_watermark(at_ms)
+    fn may_expire_unwritten(&mut self, at_ms: u64, tombstones: &[Write]) -> bool {
+        matches!(self.host.writes(), Writes::Refused(_))
+            // A long trade that comes after this read takes them for alive.
+            && !(tombstones.iter()).any(|it| self.host.log().locks.forbid(it.key, false))
+            && self.host.reach_expiry_watermark(at_ms)
     }
 
     /// Whether the write that has just run on a view may take effect. That is asked even if it has changed

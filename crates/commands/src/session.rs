@@ -178,6 +178,7 @@ impl Session {
     pub fn unregister(&mut self, shared: &mut Shared) {
         self.watched.clear(&mut shared.watches);
         shared.waiters.release(self.origin.client);
+        shared.waiters.bells.end_all(self.origin.client);
         if !self.subscribed.is_empty() {
             let ended = (self.origin.client, std::mem::take(&mut self.subscribed));
             shared.ended_subscriptions.push(ended);

@@ -135,6 +135,7 @@ impl Shared {
     /// To be called before requests are run, with the map if this node may serve by one.
     pub fn follow_map(&mut self, map: Option<&ClusterMap>) {
         self.feature_level = map.map(|it| it.feature_level).or(self.feature_level);
+        self.waiters.bells.follow(map);
         let revision = map.map(|it| it.functions.revision);
         if std::mem::replace(&mut self.functions_revision, revision) != revision {
             self.scripts

@@ -58,7 +58,7 @@ impl<'a> Reader<'_, 'a> {
     /// Also notes what the reply must wait for.
     #[inline]
     pub fn find<'l>(&mut self, log: &'l Log, key: &'a [u8]) -> Outcome<Option<Entry<'l>>> {
-        if log.locks.forbid(key, false) {
+        if log.locks.forbid_short_read(key) {
             return Err(Stop::Held(self.slot, Cause::Locked));
         }
         let mut entry = log.unless_lost(self.slot, key, self.settled_entry(log, key)?);

@@ -15,18 +15,29 @@ pub struct Locks {
 
 /// Dropping it frees all the keys that were locked with it, however many they are.
 #[derive(Default)]
-pub struct Grip(Arc<AtomicBool>);
+pub struct Grip(Arc<Flags>);
+
+#[derive(Default)]
+struct Flags {
+    is_wanted: AtomicBool,
+    lets_read: AtomicBool,
+}
 
 struct Holder {
     trade: TradeId,
     may_write: bool,
-    grip: Weak<AtomicBool>,
+    grip: Weak<Flags>,
 }
 
 impl Grip {
     /// Whether one of its keys has been [in the way](Locks::in_the_way).
     pub fn is_wanted(&self) -> bool {
-        self.0.load(Relaxed)
+        self.0.is_wanted.load(Relaxed)
+    }
+
+    /// Its trade counts only after it has taken that back (rule: trades-lock-first).
+    pub fn let_read(&self, lets_read: bool) {
+        self.0.lets_read.store(lets_read, Relaxed);
     }
 }
 
@@ -38,7 +49,9 @@ impl Locks {
         rivals
             .filter(|it| Some(it.trade) != self.running)
             .map(|it| {
-                it.grip.upgrade().inspect(|it| it.store(true, Relaxed));
+                it.grip
+                    .upgrade()
+                    .inspect(|it| it.is_wanted.store(true, Relaxed));
                 it.trade
             })
     }
@@ -52,6 +65,17 @@ impl Locks {
     #[inline]
     pub fn forbid(&self, key: &[u8], a_write: bool) -> bool {
         !self.holders.is_empty() && self.in_the_way(key, a_write).next().is_some()
+    }
+
+    /// The same for a read that needs the key to stay as it is only for this turn.
+    #[inline]
+    pub fn forbid_short_read(&self, key: &[u8]) -> bool {
+        let is_shut = |it: &Holder| {
+            it.grip
+                .upgrade()
+                .is_some_and(|it| !it.lets_read.load(Relaxed))
+        };
+        !self.holders.is_empty() && self.holders_of(key).any(is_shut) && self.forbid(key, false)
     }
 
     /// No other trade may be in the way. Returns false if this one has the key already.

@@ -194,6 +194,7 @@ impl Clients {
         wake = wake.min(self.shared.waiters.next_due());
         wake = wake.min(self.sweeper.next_turn(host.log()).max(clock.now));
         self.deliver_messages();
+        self.ring_bells();
         let log = host.log();
         self.latencies.end_turn(clock.now, |seq| log.is_saved(seq));
         if self.arena.allocated_bytes() > ARENA_SPARE_BYTES {
@@ -325,6 +326,7 @@ impl Clients {
         for client in self.connections.ids() {
             self.schedule(client);
         }
+        self.shared.waiters.bells.ring_each(|_| true);
         self.sweeper = Sweeper::default();
         // The numbers of collections and pages that were never saved may be given out again.
         self.shared.hints.clear();

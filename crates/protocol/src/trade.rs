@@ -178,6 +178,9 @@ pub struct Borrow {
     /// It is a convoy of many, which others that meet it are to join.
     #[cbor(n(21), default)]
     pub is_crowd: bool,
+    /// Until the next round, short requests may read the loan's keys. It needs feature level 11.
+    #[cbor(n(22), default)]
+    pub lets_read: bool,
 }
 
 /// If the loan is unbroken, save these writes as intents. After the last, promise them, end the loan, and vote.

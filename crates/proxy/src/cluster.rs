@@ -179,6 +179,10 @@ impl Routes for Cluster {
         self.common.senders.ticket(slot)
     }
 
+    fn has_short_batches(&self) -> bool {
+        self.map.borrow().level >= FeatureLevel::HEAVY_LOADS.0
+    }
+
     fn cold(&self) -> &ColdSlots {
         &self.cold
     }

@@ -146,7 +146,7 @@ impl Proxy {
         tokio::join!(
             self.cluster.follow_first_thread(),
             hang_ups::follow(&self.cluster),
-            self.lines.claims.keep_telling(&self.cluster),
+            self.lines.keep_telling(&self.cluster),
         );
     }
 
@@ -191,7 +191,7 @@ impl Proxy {
             () = hang_ups::follow(&self.cluster) => Ok(()),
             () = clocks::follow(&self.cluster) => Ok(()),
             () = waiters::keep_vouching(&self.cluster) => Ok(()),
-            () = self.lines.claims.keep_telling(&self.cluster) => Ok(()),
+            () = self.lines.keep_telling(&self.cluster) => Ok(()),
             failure = follow => failure,
         }
     }

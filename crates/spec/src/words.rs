@@ -21,6 +21,8 @@ pub const SETTLED_UNRUN: &[u8] = b"-ERR this request was given up before it had 
 /// As the last command of a transaction, this says that the others need not survive a loss together
 /// (rule: no-torn-transactions). Nodes of every release accept it.
 pub const END_OF_BATCH: [&[u8]; 2] = [b"PING", b"batched-writes"];
+/// The same for a batch that may wait for locks, and is refused if it would become a job. It needs feature level 11.
+pub const END_OF_SHORT_BATCH: [&[u8]; 2] = [b"PING", b"short-batch"];
 
 /// Whether one of these channels or patterns is meant for keyspace events, which its subscriber would
 /// await in vain. A pattern that is as good for other channels, such as `*`, is not.

@@ -36,12 +36,16 @@ pub enum Flaw {
     RunningCountsAsAborted,
     /// The verdict is deleted while there is a promise.
     ForgetVerdictEarly,
+    /// A long trade asks one slot for its vote while another still lets its key be read.
+    VoteWhileOpen,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Hash)]
 pub struct State {
     values: [u8; SLOTS],
     is_locked: [bool; SLOTS],
+    /// Reads may pass its lock.
+    is_open: [bool; SLOTS],
     copies: [Option<u8>; SLOTS],
     has_voted: [bool; SLOTS],
     has_promise: bool,
@@ -57,6 +61,8 @@ pub struct State {
 pub enum Step {
     Lend(usize),
     LoseLock(usize),
+    Open(usize),
+    Close(usize),
     Prepare(usize),
     Commit,
     /// The participant asks the home, and does as it says.
@@ -77,7 +83,7 @@ impl Model for Trades {
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
         use Step::*;
         steps.extend([Commit, Settle, Forget, Prepare(1), Prepare(2)]);
-        steps.extend((0..SLOTS).flat_map(|it| [Lend(it), LoseLock(it)]));
+        steps.extend((0..SLOTS).flat_map(|it| [Lend(it), LoseLock(it), Open(it), Close(it)]));
         if state.history.len() < REQUESTS {
             steps.extend((0..SLOTS).flat_map(|it| [Get(it), Set(it)]));
         }
@@ -99,7 +105,13 @@ impl Model for Trades {
                 (it.copies[slot], it.is_locked[slot]) = (Some(it.values[slot]), true);
             }
             Step::LoseLock(slot) => it.is_locked[slot] = false,
+            Step::Open(slot) => {
+                only_if(it.is_locked[slot] && !it.has_voted.contains(&true))?;
+                it.is_open[slot] = true;
+            }
+            Step::Close(slot) => it.is_open[slot] = false,
             Step::Prepare(slot) => {
+                only_if(!it.is_open.contains(&true) || has(Flaw::VoteWhileOpen))?;
                 only_if(!it.has_voted[slot] && (it.is_locked[slot] || has(Flaw::VoteWithoutLoan)))?;
                 let result = result()?;
                 if slot == WRITTEN {
@@ -123,7 +135,7 @@ impl Model for Trades {
             }
             Step::Forget => it.has_verdict &= it.has_promise && !has(Flaw::ForgetVerdictEarly),
             Step::Get(slot) => {
-                only_if(!it.is_locked[slot] || has(Flaw::ReadPastLock))?;
+                only_if(!it.is_locked[slot] || it.is_open[slot] || has(Flaw::ReadPastLock))?;
                 only_if(slot != WRITTEN || it.intent.is_none() || has(Flaw::ReadPastPromise))?;
                 it.history.push((slot, Some(it.values[slot])));
             }

@@ -10,6 +10,7 @@ use crate::request::Request;
 use crate::session::Session;
 use crate::view::LOOKUP_WORK;
 use scatterback_datatypes::blocking::Owed;
+use scatterback_keyspace::collection::Type;
 use scatterback_protocol::stamp::STAMP_VERSION;
 use scatterback_protocol::{Addr, LogId, Time};
 use scatterback_spec::Command;
@@ -188,12 +189,37 @@ pub fn client(request: &mut Request) -> Outcome {
             if session.role <= Some(Role::ReadOnly) {
                 return Err(refused("NOPERM only a user who may write can claim a key"));
             }
-            let (claims, is_on) = (&mut request.shared.waiters.claims, is_on(switch)?);
+            let of = match Keyword::new(switch).as_str() {
+                "list" => Some(Type::List),
+                "zset" => Some(Type::SortedSet),
+                _ => None,
+            };
+            let (claims, is_on) = (
+                &mut request.shared.waiters.claims,
+                of.is_some() || is_on(switch)?,
+            );
             for key in keys {
                 request.tally.work += LOOKUP_WORK + key.len();
                 match is_on {
-                    true => claims.add(session.origin.client, key, request.clock.now, Owed::Any),
+                    true => claims.add(
+                        session.origin.client,
+                        key,
+                        request.clock.now,
+                        (Owed::Any, of),
+                    ),
                     false => claims.end(session.origin.client, key),
+                }
+            }
+            reply.ok();
+        }
+        ("bell", [switch, keys @ ..]) if keys.len() <= VOUCHED_MAX => {
+            let (bells, is_on) = (&mut request.shared.waiters.bells, is_on(switch)?);
+            for key in keys {
+                request.tally.work += LOOKUP_WORK + key.len();
+                if !is_on {
+                    bells.end(session.origin.client, key);
+                } else if !bells.add(session.origin.client, key, request.host.map()) {
+                    return Err(refused("ERR this node has no room for more bells"));
                 }
             }
             reply.ok();

@@ -15,7 +15,7 @@ use scatterback_probes::Mark;
 use scatterback_protocol::Slot;
 use scatterback_protocol::stamp::{LATE, WATCH_KEPT};
 use scatterback_spec::{Command, common_slot};
-use scatterback_spec::{END_OF_BATCH, not_in_transaction};
+use scatterback_spec::{END_OF_BATCH, END_OF_SHORT_BATCH, not_in_transaction};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -231,9 +231,17 @@ impl Transaction {
     }
 
     fn is_batch(&self) -> bool {
+        self.ends_with(END_OF_BATCH) || self.must_be_short()
+    }
+
+    pub(crate) fn must_be_short(&self) -> bool {
+        self.ends_with(END_OF_SHORT_BATCH)
+    }
+
+    fn ends_with(&self, command: [&[u8]; 2]) -> bool {
         self.queued.last().is_some_and(|last| {
             let args = self.arguments[last.args.clone()].iter();
-            args.map(|it| &self.text[it.clone()]).eq(END_OF_BATCH)
+            args.map(|it| &self.text[it.clone()]).eq(command)
         })
     }
 

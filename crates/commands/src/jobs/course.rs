@@ -171,7 +171,7 @@ fn perform_as_job<'a>(
     let take = |Ticket(rank): &Ticket| jobs.started.remove(rank).or(jobs.queued.remove(rank));
     let mut job = match request.session.front.job.as_ref().and_then(take) {
         Some(job) => job,
-        None if request.session.is_shared => return Err(refused(ALONE)),
+        None if request.session.is_shared || task.must_be_short() => return Err(refused(ALONE)),
         None => Job::begin(request, slot),
     };
     job.client = request.session.origin.client;

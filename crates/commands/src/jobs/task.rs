@@ -73,6 +73,10 @@ impl<'a> Task<'a, '_> {
         matches!(self, Task::Trade(run, _) if run.supply.is_some())
     }
 
+    pub(super) fn must_be_short(self) -> bool {
+        matches!(self, Task::Transaction(it, ..) if it.must_be_short())
+    }
+
     pub(super) fn has_function(self) -> bool {
         let is_call = |it: &Command| it.name().as_str().starts_with("fcall");
         match self {

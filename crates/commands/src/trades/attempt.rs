@@ -3,7 +3,10 @@
 use super::convoy::{CROWD_MIN, Ticket};
 use super::order::Needs;
 use super::run::{Ran, Run};
-use super::{BATCH_BYTES, FREED_A_TURN, KEY_WORK, MESSAGE_WORK, PATIENCE, PATIENCE_MAX, TURN_WORK};
+use super::{
+    BATCH_BYTES, FREED_A_TURN, KEY_WORK, MESSAGE_WORK, PATIENCE, PATIENCE_MAX, POLL, TIME_FOR_EACH,
+    TURN_WORK,
+};
 use crate::jobs::KILLED;
 use crate::written::{Timed, Written};
 use scatterback_keyspace::borrowed::Borrowed;
@@ -102,6 +105,8 @@ pub enum Phase {
     Joining(BTreeMap<Slot, WriteList>),
     /// Its commands are running as a job, or are held.
     Running(Arc<Run>),
+    /// It has run, and takes back its leave to read. With each slot's writes.
+    Closing(Box<Ran>, BTreeMap<Slot, VecDeque<WriteList>>),
     /// It sends the writes, and collects the votes. With the writes of the home's own record.
     Voting(Box<Ran>, WriteList),
     Ended,
@@ -136,6 +141,8 @@ pub struct Progress {
     pub only_expiries: Option<u64>,
     /// Another request has met one of its locks.
     pub is_wanted: bool,
+    /// Its run is long, so short reads may come before it.
+    pub lets_read: bool,
     /// The one with the lowest home that it has been told of.
     pub crowd: Option<Crowd>,
     /// Those that have said no with an error.
@@ -185,7 +192,7 @@ impl Attempts {
         let running = scripts.filter(|it| match it.progress.phase {
             Phase::Borrowing | Phase::Queued => it.progress.has_run_often(),
             Phase::Running(_) => true,
-            Phase::Joining(_) | Phase::Voting(..) | Phase::Ended => false,
+            Phase::Joining(_) | Phase::Closing(..) | Phase::Voting(..) | Phase::Ended => false,
         });
         running.filter_map(|it| {
             it.progress.failure = Some(Some(KILLED.into()));
@@ -260,7 +267,7 @@ impl Attempts {
     pub fn poll(
         &mut self,
         now: Time,
-        new_map: Option<&ClusterMap>,
+        (new_map, may_let_read): (Option<&ClusterMap>, bool),
         written: &Written,
         out: &mut Vec<TradeMessage>,
         woken: &mut Vec<ClientId>,
@@ -285,6 +292,9 @@ impl Attempts {
                 }
             }
             it.follow_job();
+            if may_let_read {
+                it.let_read_if_long(now);
+            }
             ahead += it.progress.awaited.len() + it.progress.unasked.len();
             it.ask_some(&mut work, now, out);
             let lender = |slot| it.progress.parties[slot].loan.map(|it| it.0);
@@ -480,6 +490,21 @@ impl Attempt {
         }
     }
 
+    /// That takes two more rounds, so the run must have cost far more than those.
+    fn let_read_if_long(&mut self, now: Time) {
+        let progress = &mut self.progress;
+        let long = POLL + 8 * TIME_FOR_EACH * progress.parties.len() as u32;
+        if matches!(progress.phase, Phase::Running(_))
+            && self.terms.needs.may_write
+            && !progress.lets_read
+            && !progress.is_waiting()
+            && progress.last_run_began + long <= now
+        {
+            progress.lets_read = true;
+            progress.unasked = progress.parties.keys().copied().collect();
+        }
+    }
+
     /// Asks further participants, until the turn has done enough `work`.
     pub fn ask_some(&mut self, work: &mut usize, now: Time, out: &mut Vec<TradeMessage>) {
         if !self.progress.has_to_ask() {
@@ -503,7 +528,7 @@ impl Attempt {
         let mut count = 0;
         let step = match phase {
             Phase::Queued | Phase::Joining(_) | Phase::Ended => unreachable!("it asks nobody"),
-            Phase::Borrowing | Phase::Running(_) => {
+            Phase::Borrowing | Phase::Running(_) | Phase::Closing(..) => {
                 let mut keys = WriteList::default();
                 for key in party.wanted.iter().take(KEYS_AT_ONCE) {
                     (keys.bytes() < BATCH_BYTES).then(|| keys.push(key));
@@ -521,6 +546,7 @@ impl Attempt {
                         .map(|it| (now - it + PATIENCE_MAX).as_nanos() as u64),
                     claim,
                     is_crowd: self.riders >= CROWD_MIN,
+                    lets_read: self.progress.lets_read,
                 })
             }
             Phase::Voting(ran, own_writes) => {

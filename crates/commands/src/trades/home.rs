@@ -239,6 +239,11 @@ impl Attempt {
                         return outcome;
                     }
                 }
+                None if matches!(progress.phase, Phase::Closing(..)) => {
+                    if let Phase::Closing(ran, shares) = std::mem::take(&mut progress.phase) {
+                        self.prepare(&mut request.shared.trades, ran, shares)
+                    }
+                }
                 None => match self.try_to_run(request, args, id)? {
                     // It has been answered from its receipt.
                     None => return Ok(()),
@@ -379,7 +384,12 @@ impl Attempt {
         mut ran: Box<Ran>,
         mut shares: BTreeMap<Slot, VecDeque<WriteList>>,
     ) {
-        let home = self.id.home;
+        let (home, progress) = (self.id.home, &mut self.progress);
+        // It counts at an instant at which nobody can read any of its keys.
+        if std::mem::take(&mut progress.lets_read) {
+            progress.unasked = progress.parties.keys().copied().collect();
+            return progress.phase = Phase::Closing(ran, shares);
+        }
         // A participant may leave out all of its writes, but never some.
         let are_whole = shares.values().all(|it| it.len() == 1);
         self.progress.only_expiries = ran.summary.only_expiries.filter(|_| are_whole);

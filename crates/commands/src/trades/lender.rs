@@ -361,7 +361,11 @@ pub fn lend(
         began_refused,
         ..Loan::default()
     });
-    (loan.round, loan.lent_at, loan.unjudged.1) = (round, now, now);
+    if loan.round == 0 || keys.bytes() > 0 || claim.dated.is_none() {
+        (loan.lent_at, loan.unjudged.1) = (now, now);
+    }
+    loan.round = round;
+    loan.grip.let_read(borrow.lets_read);
     if shows_unsaved {
         loan.shown = log.last_seq();
     }

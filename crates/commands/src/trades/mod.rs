@@ -333,12 +333,12 @@ pub fn poll(now: Time, host: &mut dyn Host, shared: &mut Shared) -> Time {
     if trades.next_notice <= now {
         trades.say_busy(now, host);
     }
-    let knows_waiting = shared.feature_level >= Some(FeatureLevel::HEAVY_LOADS);
-    (trades.inbox.queues).tell(now, knows_waiting, &mut trades.outbox);
+    let is_level_11 = shared.feature_level >= Some(FeatureLevel::HEAVY_LOADS);
+    (trades.inbox.queues).tell(now, is_level_11, &mut trades.outbox);
     let new_map = host.map().filter(|_| is_map_new);
     (trades.attempts).poll(
         now,
-        new_map,
+        (new_map, is_level_11),
         &shared.written,
         &mut trades.outbox,
         &mut trades.woken,

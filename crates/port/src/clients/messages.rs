@@ -87,6 +87,25 @@ impl Clients {
         !waiting.is_empty()
     }
 
+    /// Tells proxies of the keys that their blocked clients wait for, and that may have changed.
+    pub(super) fn ring_bells(&mut self) {
+        let has_room = |client| {
+            self.connections
+                .get(client)
+                .is_some_and(|it| it.has_room() && !it.session.quitting)
+        };
+        for (client, keys) in self.shared.waiters.bells.take_rung(has_room) {
+            self.update(client, |connection| {
+                for key in keys {
+                    connection.output.reply.begin();
+                    connection.output.reply.push(2);
+                    connection.output.reply.bulk("bell");
+                    connection.output.reply.bulk(key);
+                }
+            });
+        }
+    }
+
     pub(super) fn deliver_messages(&mut self) {
         let (mut work_left, cluster) = (SERVE_WORK, self.shared.pubsub.cluster);
         while let Some(delivery) = self.shared.pubsub.next_delivery(&mut work_left, self.now) {

@@ -661,14 +661,42 @@ fn a_silent_proxys_waiter_holds_up_a_trim_for_only_2_s() {
     assert_eq!(rig.read(0), "+OK", "the producer still waits");
 }
 
-/// A claim does not say which type its client pops.
 #[test]
-#[should_panic(expected = "the removal waits")]
-fn known_bug_a_waiter_of_another_type_holds_up_a_removal() {
-    let mut rig = Rig::new();
-    rig.send(1, "CLIENT CLAIM ON q");
-    assert_eq!(rig.ask("ZADD q 1 a"), ":1");
-    assert_eq!(rig.ask("ZREM q a"), ":1", "the removal waits");
+fn a_waiter_of_another_type_holds_up_no_removal() {
+    for (claim, reply) in [("LIST", ":1"), ("ZSET", ""), ("ON", "")] {
+        let mut rig = Rig::new();
+        rig.send(1, &format!("CLIENT CLAIM {claim} q"));
+        assert_eq!(rig.ask("ZADD q 1 a"), ":1");
+        assert_eq!(rig.ask("ZREM q a"), reply, "{claim}");
+    }
+}
+
+#[test]
+fn a_bell_rings_whenever_its_key_may_have_something_new_until_it_is_ended() {
+    let rig = &mut Rig::new();
+    rig.ask("XGROUP CREATE s g 0 MKSTREAM;XADD s 1 f v;XADD s 2 f v");
+    rig.send(1, "CLIENT BELL ON s other");
+    assert_eq!(rig.read(1), "+OK");
+    for (write, rings) in [
+        ("XADD s 3 f v", true),
+        ("XREADGROUP GROUP g c STREAMS s >;XACK s g 1", false),
+        ("SET unrelated 1", false),
+        ("ACROSS 0 EXEC 2 DEL s 2 DEL a", true),
+    ] {
+        rig.ask(write);
+        assert_eq!(
+            rig.read(1),
+            ["", "*2 $4 bell $1 s"][usize::from(rings)],
+            "{write}"
+        );
+    }
+    rig.send(1, "CLIENT BELL OFF other");
+    rig.ask("SET other 1");
+    let map = rig.host.map.as_mut().unwrap();
+    map.apply(crate::rig::assignment(2, 0, 16_383));
+    map.version += 1;
+    rig.serve();
+    assert_eq!(rig.read(1), "+OK *2 $4 bell $1 s");
 }
 
 /// Its proxy may as well be dead, and the key must not wait for ever.

@@ -246,6 +246,17 @@ fn a_proxys_batch_for_one_key_does_not_become_a_job_for_being_locked_out() {
 }
 
 #[test]
+fn a_short_batch_waits_for_a_lock_and_is_refused_if_it_would_become_a_job() {
+    let rig = &mut Rig::new();
+    lend(rig, b"t", 100);
+    rig.send(0, "MULTI;INCR t;EXPIRE t 9;PING short-batch;EXEC");
+    assert!(rig.read(0).ends_with("+QUEUED"));
+    assert_eq!(reply_within(rig, 0, 200), "*3 :1 :1 $11 short-batch");
+    let reply = rig.ask("MULTI;EVAL 'for i = 1, 3e6 do end' 1 t;PING short-batch;EXEC");
+    assert!(reply.ends_with(scatterback_protocol::ALONE), "{reply}");
+}
+
+#[test]
 fn a_job_waits_for_a_locked_key_no_longer_than_a_short_request() {
     let rig = &mut rig_with_slow_jobs();
     lend(rig, b"t", 60_000);
@@ -537,8 +548,7 @@ fn a_trade_ends_a_proxys_abandoned_script() {
 }
 
 #[test]
-#[should_panic = "the read waits for the script"]
-fn known_bug_a_short_read_waits_for_a_long_script_across_slots() {
+fn a_short_read_does_not_wait_for_a_long_script_across_slots() {
     let rig = &mut rig_with_slow_jobs();
     rig.ask("SET b old");
     receive(
@@ -554,6 +564,27 @@ fn known_bug_a_short_read_waits_for_a_long_script_across_slots() {
         "$3 old",
         "the read waits for the script"
     );
+}
+
+#[test]
+fn no_read_shows_an_old_value_once_a_long_trade_has_let_go_of_another_key() {
+    let rig = &mut rig_with_slow_jobs();
+    rig.ask("SET a old;SET b old");
+    let script =
+        "redis.call('GET', 'c') for i = 1, 4e7 do end redis.call('MSET', 'a', 'new', 'b', 'new')";
+    receive(
+        rig,
+        0,
+        &format!("{ACROSS} CALL EVAL SCRIPT 3 a b c"),
+        script,
+    );
+    rig.wait_ms(20);
+    assert_eq!(ask(rig, 1, "GET a"), "$3 old");
+    receive(rig, 2, "SET c later", "");
+    receive(rig, 2, "GET a", "");
+    assert_eq!(reply_within(rig, 0, 5000), "$-1");
+    rig.wait_ms(5);
+    assert_eq!(rig.read(2), "+OK $3 new");
 }
 
 #[test]

@@ -343,6 +343,7 @@ pub fn lend(rig: &mut Rig, key: &[u8], life_ms: u32) {
         step: TradeStep::Borrow(Borrow {
             looks_back_ns: None,
             is_crowd: false,
+            lets_read: false,
             round,
             keys: WriteList::from_iter([Write::tombstone(key)])
                 .into_bytes()

@@ -6,6 +6,7 @@ use crate::link::Link;
 use crate::map::Node;
 use foldhash::{HashMap, HashSet};
 use scatterback_client::Command;
+use scatterback_protocol::FeatureLevel;
 use scatterback_resp::slot::Slot;
 use scatterback_spec::VOUCHED_MAX;
 use std::cell::RefCell;
@@ -29,27 +30,28 @@ pub struct Claims {
 
 #[derive(Default)]
 struct Claimed {
-    clients: usize,
+    /// Those that pop from lists, and from sorted sets.
+    clients: [usize; 2],
     told: Option<Node>,
 }
 
 /// One client's, until this is dropped.
-pub struct Claim<'c>(&'c Claims, Subject);
+pub struct Claim<'c>(&'c Claims, Subject, bool);
 
 impl Claims {
-    pub fn add(&self, caller: Caller, key: &[u8]) -> Claim<'_> {
+    pub fn add(&self, caller: Caller, key: &[u8], of_scores: bool) -> Claim<'_> {
         let caller = Caller {
             user: caller.user,
             ..Caller::default()
         };
-        let claim = Claim(self, (caller, key.to_vec()));
-        self.count(&claim.1, 1);
+        let claim = Claim(self, (caller, key.to_vec()), of_scores);
+        self.count(&claim.1, of_scores, 1);
         claim
     }
 
-    fn count(&self, subject: &Subject, more: isize) {
+    fn count(&self, subject: &Subject, of_scores: bool, more: isize) {
         let mut all = self.all.borrow_mut();
-        let clients = &mut all.entry(subject.clone()).or_default().clients;
+        let clients = &mut all.entry(subject.clone()).or_default().clients[usize::from(of_scores)];
         let before = std::mem::replace(clients, clients.saturating_add_signed(more));
         if before == 0 || *clients == 0 {
             self.changed.borrow_mut().insert(subject.clone());
@@ -92,15 +94,21 @@ impl Claims {
         for subject in self.changed.take() {
             let (Claimed { clients, told }, (caller, key)) =
                 (all.remove(&subject).unwrap_or_default(), &subject);
-            let owner = cluster.owner(Slot::of(key)).filter(|_| clients > 0);
-            for (node, switch) in [(told.filter(|_| told != owner), "OFF"), (owner, "ON")] {
+            let owner = cluster.owner(Slot::of(key)).filter(|_| clients != [0; 2]);
+            let on = match clients {
+                _ if cluster.map().level < FeatureLevel::HEAVY_LOADS.0 => "ON",
+                [_, 0] => "LIST",
+                [0, _] => "ZSET",
+                _ => "ON",
+            };
+            for (node, switch) in [(told.filter(|_| told != owner), "OFF"), (owner, on)] {
                 if let Some(node) = node {
                     news.entry((node, *caller, switch))
                         .or_default()
                         .push(key.clone());
                 }
             }
-            if clients > 0 {
+            if clients != [0; 2] {
                 all.insert(
                     subject,
                     Claimed {
@@ -116,6 +124,6 @@ impl Claims {
 
 impl Drop for Claim<'_> {
     fn drop(&mut self) {
-        self.0.count(&self.1, -1);
+        self.0.count(&self.1, self.2, -1);
     }
 }

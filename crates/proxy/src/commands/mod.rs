@@ -3,6 +3,7 @@
 //! Nothing here lists the commands on keys. Those are described in the server's table, so a new
 //! data type works through the proxy as it is.
 
+pub mod bells;
 pub mod blocking;
 pub mod claims;
 pub mod connection;

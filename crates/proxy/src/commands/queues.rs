@@ -1,5 +1,6 @@
 //! Blocking commands whose keys are in several slots. Job queues that were written for a lone server use them.
 
+use super::bells::Bells;
 use super::blocking::Blocking;
 use super::claims::Claims;
 use super::plan::attempts_across;
@@ -17,7 +18,7 @@ use scatterback_resp::frames;
 use scatterback_resp::shape::{Keys, Split};
 use scatterback_resp::slot::Slot;
 use scatterback_resp::words::Args;
-use scatterback_spec::Command as Entry;
+use scatterback_spec::{Command as Entry, End};
 use std::cell::RefCell;
 use std::hash::Hash;
 use std::ops::ControlFlow::{Break, Continue};
@@ -26,7 +27,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::Mutex;
 use tokio::task::spawn_local;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 
 /// A client that waits for several lists takes a connection to a node for each.
 const LISTS_MAX: usize = 64;
@@ -34,8 +35,8 @@ const LISTS_MAX: usize = 64;
 const POPS_AT_ONCE: usize = 64;
 /// A blocking command whose client has hung up still takes an element that it can get within this time.
 const LAST_CHANCE: Duration = Duration::from_millis(250);
-/// A command for which no node can wait is tried this often.
-const POLL: Duration = Duration::from_millis(50);
+/// Across slots a command does not block, so its timeout is only a word.
+const ANY_TIMEOUT: Duration = Duration::from_millis(50);
 
 /// The reply, or None if the client hung up first and nothing was popped.
 type Popped = Result<Option<Vec<u8>>, Error>;
@@ -114,7 +115,9 @@ pub struct Lines {
     /// element would wake them all.
     by_list: Shared<Vec<u8>, Mutex<()>>,
     pools: Shared<(Caller, Vec<Vec<u8>>), Pool>,
-    pub claims: Claims,
+    claims: Claims,
+    /// For all other blocked commands.
+    bells: Rc<Bells>,
 }
 
 /// Each value lasts for as long as somebody uses it.
@@ -258,6 +261,14 @@ async fn pop_together(home: Slot, pops: &[Rc<Pop>], cluster: &Cluster, origin: O
 }
 
 impl Lines {
+    /// It never returns.
+    pub async fn keep_telling(&self, cluster: &Cluster) {
+        tokio::join!(
+            self.claims.keep_telling(cluster),
+            self.bells.keep_telling(cluster)
+        );
+    }
+
     async fn await_element(
         &self,
         key: &[u8],
@@ -298,7 +309,7 @@ pub async fn block_across(
     let mut blocking = Blocking::new(entry, home, args).ok_or_else(unexpected)?;
     blocking.pin_stream_ends(cluster, origin).await?;
     let end = Instant::now() + blocking.wait().unwrap_or_default();
-    let poll = blocking.waiting_for(POLL);
+    let poll = blocking.waiting_for(ANY_TIMEOUT);
     let mut command = Command::across(home, &[], std::slice::from_ref(&poll), false);
     let mut lists = match entry.split {
         _ if is_pop => &keys[..],
@@ -311,8 +322,12 @@ pub async fn block_across(
         lines.pools.of((origin.caller, names))
     });
     let (mut claims, mut has_waited, mut wrong_type) = (Vec::new(), false, None);
+    // A move takes nothing from its destination.
+    let sources = if lists.is_empty() { &keys } else { lists };
+    let mut listener = None;
     loop {
         let round = async {
+            let tried_at = Instant::now();
             // An element of the first list is the right one whatever the others hold.
             if pool.is_some()
                 && let Some(reply) = pop_first((args[0], keys[0]), cluster, client, origin).await?
@@ -337,14 +352,25 @@ pub async fn block_across(
             // A stream keeps its entries when they are read, so nothing would end the wait of a trim.
             let takes_elements = entry.writes && entry.keys != Keys::Streams;
             if claims.is_empty() && takes_elements {
-                // A move takes nothing from its destination.
-                let sources = if lists.is_empty() { &keys } else { lists };
-                claims.extend(sources.iter().map(|it| lines.claims.add(origin.caller, it)));
+                let of_scores = entry.end == Some(End::Scores);
+                claims.extend(
+                    sources
+                        .iter()
+                        .map(|it| lines.claims.add(origin.caller, it, of_scores)),
+                );
+            }
+            if lists.is_empty() && listener.is_none() {
+                listener = Some(lines.bells.listen(
+                    origin.caller,
+                    (entry, args),
+                    sources,
+                    tried_at,
+                ));
             }
             let filled = async {
-                if lists.is_empty() {
+                if let Some(listener) = &listener {
                     let _blocked = cluster.counters().blocked.raise();
-                    sleep(POLL).await;
+                    listener.rung().await;
                     return Ok(());
                 }
                 let waits = lists
@@ -370,7 +396,7 @@ pub async fn block_across(
         match round.await {
             Ok(Break(reply)) => return Ok(reply),
             Ok(Continue(())) => {}
-            // A client that waits goes on waiting while a key has another type. Only polls can pass over that key.
+            // A client that waits goes on waiting while a key has another type. Only a trade can pass over that key.
             Err(Error::Server(why))
                 if has_waited && wrong_type.is_none() && why.starts_with("WRONGTYPE") =>
             {

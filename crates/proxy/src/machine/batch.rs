@@ -11,7 +11,7 @@ use scatterback_client::{Command, Error};
 use scatterback_protocol::ALONE;
 use scatterback_resp::frames;
 use scatterback_resp::slot::Slot;
-use scatterback_spec::END_OF_BATCH;
+use scatterback_spec::{END_OF_BATCH, END_OF_SHORT_BATCH};
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
@@ -127,7 +127,9 @@ impl Batch {
     pub fn take(&mut self, host: &impl Host, node: Node, outcome: Outcome) -> Next {
         let next = match outcome {
             Ok(reply) => self.take_reply(host, reply),
-            Err(Error::NoEffect(why)) if why == ALONE && !self.may_wait_whole() => {
+            Err(Error::NoEffect(why))
+                if why == ALONE && !self.may_wait_whole() && !self.keep_short(host.routes()) =>
+            {
                 Ok(self.take_apart(host))
             }
             Err(failure) => {
@@ -212,6 +214,15 @@ impl Batch {
         let first = writes[0].key_of_plain();
         !self.is_transaction()
             || first.is_some() && writes.iter().all(|it| it.key_of_plain() == first)
+    }
+
+    /// Any other goes there once, and says that it is to be refused again if it would become a job.
+    fn keep_short(&mut self, routes: &impl Routes) -> bool {
+        let may_try = routes.has_short_batches() && !self.course.retries.is_alone;
+        if may_try {
+            self.commands[self.asks.len()] = Command::from_words(&END_OF_SHORT_BATCH);
+        }
+        may_try
     }
 
     /// The writes go one by one, once it is certain that the whole has not run.

@@ -79,6 +79,11 @@ pub trait Routes {
         false
     }
 
+    /// Whether all nodes know [`END_OF_SHORT_BATCH`](scatterback_spec::END_OF_SHORT_BATCH).
+    fn has_short_batches(&self) -> bool {
+        false
+    }
+
     /// The same command with its script's text, if it has a digest whose text is known.
     fn spell_out(&self, _: &Command) -> Option<Command> {
         None

@@ -32,17 +32,24 @@ fn plain_writes_to_a_locked_key_wait_for_it_together() {
     assert!(!waits_whole("SUNIONSTORE a {a}b;SADD a x"));
 }
 
-/// The node's answer does not say whether they have met a lock or would make a job.
+/// The first answer does not say whether they have met a lock or would make a job.
 #[test]
-#[should_panic(expected = "each write waits for the lock anew")]
-fn known_bug_other_pipelined_writes_wait_for_a_locked_key_one_by_one() {
-    let pipelines = [
+fn other_writes_wait_together_unless_they_would_make_a_job() {
+    for pipeline in [
         "RPUSH a 1;EXPIRE a 9",
         "RPUSH a 1;HSET {a}job state new",
         "LREM a 1 x;LREM a 1 y",
-    ];
-    assert!(
-        pipelines.into_iter().all(waits_whole),
-        "each write waits for the lock anew"
-    );
+    ] {
+        for is_long in [false, true] {
+            let rig = crate::confined::rig(move |it| {
+                let is_refused = it.command.ends_with("EXEC")
+                    && (it.command.contains("batched-writes") || is_long);
+                is_refused.then(|| format!("-{}", scatterback_protocol::ALONE))
+            });
+            let replies = rig.connect().ask(&format!("RPUSH a x y;{pipeline}"), 3);
+            assert!(!replies.contains('-'), "{replies}");
+            assert_eq!(rig.seen("PING short-batch").len(), 1);
+            assert_eq!(rig.seen("RPUSH a x y").len(), 2 + usize::from(is_long));
+        }
+    }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 const APPEND: &str = "EVAL \"return redis.call('APPEND', KEYS[1], ARGV[1])\" 1";
 
-fn rig(script: impl Fn(&Request) -> Option<String> + Send + Sync + 'static) -> Rig {
+pub fn rig(script: impl Fn(&Request) -> Option<String> + Send + Sync + 'static) -> Rig {
     let layout = Layout {
         masters: 1,
         is_real: true,

@@ -18,6 +18,7 @@ fn each_flaw_has_a_counterexample() {
         ReadersDoNotVote,
         RunningCountsAsAborted,
         ForgetVerdictEarly,
+        VoteWhileOpen,
     ] {
         let search = Trades { flaw: Some(flaw) }.checker().spawn_bfs().join();
         println!(

@@ -172,6 +172,7 @@ fn trade_messages() -> impl Iterator<Item = Message> {
             new_ids: 3,
             life_ms: 2,
             is_crowd: true,
+            lets_read: true,
             claim,
         }),
         Lent {

@@ -165,6 +165,61 @@ fn a_transaction_across_slots_may_have_more_words_than_one_request() {
 }
 
 #[test]
+fn waiters_across_slots_cost_nothing_while_idle_and_are_woken_although_their_master_dies() {
+    let (mut fixture, proxy, spread) = start();
+    let mut line = proxy.connect();
+    line.ask(&spread(
+        "XGROUP CREATE @g g 0 MKSTREAM;XGROUP CREATE %g g 0 MKSTREAM",
+    ));
+    let waits = [
+        ("XREAD BLOCK 0 STREAMS @x %x $ $", "XADD %x * f found", 1),
+        (
+            "XREADGROUP GROUP g c COUNT 1 BLOCK 0 STREAMS @g %g > >",
+            "XADD %g * f found",
+            8,
+        ),
+        ("BZPOPMIN @z %z 0", "ZADD %z 1 found#", 8),
+        ("BLMPOP 0 2 @l %l LEFT", "RPUSH %l found", 8),
+    ];
+    let requests = |fixture: &Fixture| {
+        let info: String = fixture
+            .ask("node-1", redis::cmd("INFO").arg("commandstats"))
+            .unwrap();
+        let is_trade =
+            |it: &&str| it.starts_with("cmdstat_across") || it.starts_with("cmdstat_once");
+        Some(String::from_iter(info.lines().filter(is_trade)))
+            .filter(|it| !it.is_empty())
+            .expect(&info)
+    };
+    for is_killed in [false, true] {
+        let mut waiters = Vec::from_iter(waits.iter().flat_map(|it| [it.0; 8]).map(|wait| {
+            let mut waiter = proxy.connect();
+            waiter.send(&spread(wait));
+            waiter
+        }));
+        proxy.await_figure("blocked_clients", 32);
+        crate::harness::eventually("no trade is run for half a second", || {
+            let before = requests(&fixture);
+            std::thread::sleep(std::time::Duration::from_millis(500));
+            (requests(&fixture) == before)
+                .then_some(())
+                .ok_or("it polls")
+        });
+        if is_killed {
+            fixture.cluster.kill(&["node-2"]).unwrap();
+        }
+        for (_, fill, count) in waits {
+            let all =
+                String::from_iter((0..count).map(|it| fill.replace('#', &it.to_string()) + ";"));
+            line.ask(&spread(&format!("MULTI;{all}EXEC")));
+        }
+        waiters
+            .iter_mut()
+            .for_each(|it| assert!(it.read(1).contains("found")));
+    }
+}
+
+#[test]
 fn a_waiter_across_slots_waits_on_while_one_of_its_keys_has_another_type() {
     let (_fixture, proxy, spread) = start();
     let [mut waiter, mut line] = [(); 2].map(|()| proxy.connect());
