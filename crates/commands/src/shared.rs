@@ -99,6 +99,8 @@ pub struct Census {
     pub connections_ever: u64,
     pub connections_held: usize,
     pub requests: u64,
+    /// Those that side ports have answered.
+    pub side_requests: u64,
     pub writes_left_out: u64,
     pub buffer_bytes: usize,
     /// When a write was last refused for lack of memory.
@@ -123,6 +125,16 @@ impl Shared {
         if let Some(time) = self.written.clocks.steady_time(now) {
             scatterback_log::dates::set_time(host.log(), time, self.feature_level);
         }
+    }
+
+    /// Whether another sender may have its reads witnessed (rule: witnesses-vouch).
+    pub fn may_consent(&mut self, now: Time) -> bool {
+        self.feature_level >= Some(FeatureLevel::SHORT_PATHS) && self.consents.has_room(now)
+    }
+
+    /// The version of the last map that was searched for failovers, unless that showed a later one than this.
+    pub fn last_map_without_news(&self, told: u32) -> Option<u64> {
+        self.failovers.last_map_without_news(told)
     }
 
     /// The log has dropped its records after this one (rule: stranded-writes-are-dropped).

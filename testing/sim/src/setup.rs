@@ -64,6 +64,8 @@ pub struct Setup {
     pub watchers: bool,
     /// Each node runs its backup half on a second thread.
     pub replication_threads: bool,
+    /// Each node lends connections to a side port, on a thread of its own.
+    pub port_threads: bool,
     /// Monotonic clocks differ in rate by up to 1/64, which is all that the design allows.
     pub drifting_clocks: bool,
     /// A firewall passes only connections.
@@ -247,6 +249,7 @@ impl Setup {
             spares_max: scatterback_protocol::segment::SPARES_MAX,
             watchers: !rng.one_in(3),
             replication_threads: seed % 5 < 2,
+            port_threads: seed / 5 % 4 == 2,
             drifting_clocks: seed % 7 < 4,
             blocks_datagrams: seed % 19 < 3,
             long_requests: false,
@@ -294,6 +297,7 @@ impl Setup {
             spares_max: scatterback_protocol::segment::SPARES_MAX,
             watchers: false,
             replication_threads: false,
+            port_threads: false,
             drifting_clocks: false,
             blocks_datagrams: false,
             long_requests: false,

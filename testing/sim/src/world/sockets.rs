@@ -4,6 +4,7 @@
 use super::agenda::Event;
 use super::context::Context;
 use super::place::Place;
+use super::port_thread::PortThread;
 use super::thread::Thread;
 use super::witnesses::{Canvass, Canvasser, WitnessEvent};
 use super::{Id, Incarnation};
@@ -11,6 +12,7 @@ use crate::dice::Dice;
 use scatterback_protocol::Time;
 use scatterback_protocol::door::{self, Read, Sighting};
 use scatterback_protocol::machine::{ClientId, ClientPort};
+use scatterback_protocol::side::{Lender, Relayed};
 use std::time::Duration;
 
 pub(crate) struct Sockets {
@@ -30,6 +32,8 @@ struct Socket {
     /// It is the same each way and each time, which keeps the bytes in order.
     latency: Duration,
     is_accepted: bool,
+    /// To the node's port thread.
+    is_lent: bool,
     unread: Vec<u8>,
     /// The input ends after what is unread, and the node has yet to see that.
     is_input_ended: bool,
@@ -64,8 +68,8 @@ pub(crate) enum SocketEvent {
 
 /// Who has to learn of an event on a socket.
 pub(crate) enum Arrival {
-    /// The node has something to read.
-    AtNode(Id),
+    /// The node has something to read, or else its port thread.
+    AtNode(Id, bool),
     Replies(Caller, Vec<u8>),
     ClosedBy(Id, Caller),
 }
@@ -82,6 +86,36 @@ impl Socket {
             is_reading: false,
             has_unacknowledged: now < self.acknowledged_at,
         }
+    }
+
+    /// At times it takes only a part of what has arrived. The node's clock shows that `reading`.
+    fn read(&mut self, cx: &mut Context, reading: Time) -> (Vec<u8>, Read) {
+        // A script must be able to count on the side port, which passes on any part of a request.
+        let length = match (!self.is_lent || cx.setup.wide) && cx.rng.one_in(16) {
+            true => cx.rng.usize(1..=self.unread.len()),
+            false => self.unread.len(),
+        };
+        let read = Read {
+            idle_at: self.idle_at,
+            arrived: Some(self.arrival(cx.now, reading)),
+            is_drained: length == self.unread.len(),
+            ..Read::at_once(self.unread.len(), reading)
+        };
+        (self.unread.drain(..length).collect(), read)
+    }
+
+    /// A clock that has hidden a pause would put it further back.
+    fn arrival(&self, now: Time, reading: Time) -> Time {
+        reading.back_by(now - self.data_at).max(self.idle_at)
+    }
+
+    /// What the port thread has read, and the node has not had, is unread again.
+    fn take_back(&mut self, client: ClientId, side: &mut PortThread, port: &mut impl ClientPort) {
+        for (bytes, it) in side.give_back(client, lender(port)).into_iter().rev() {
+            self.unread.splice(..0, bytes);
+            self.idle_at = it.read.idle_at;
+        }
+        self.is_lent = false;
     }
 
     fn has_input(&self) -> bool {
@@ -114,6 +148,7 @@ impl Sockets {
             node,
             latency: cx.rng.up_to(cx.setup.network_latency),
             is_accepted: false,
+            is_lent: false,
             unread: Vec::new(),
             is_input_ended: false,
             is_hang_up_told: false,
@@ -183,11 +218,12 @@ impl Sockets {
             SocketEvent::ToNode(bytes) => {
                 self.all[index].unread.extend(bytes);
                 self.all[index].data_at = cx.now;
+                return Some(Arrival::AtNode(node.id, self.all[index].is_lent));
             }
             SocketEvent::InputEnds => self.all[index].is_input_ended = true,
             SocketEvent::ClientCloses => self.all[index].is_closed_by_client = true,
         }
-        Some(Arrival::AtNode(node.id))
+        Some(Arrival::AtNode(node.id, false))
     }
 
     /// Gives a node what has arrived, at times only a part of it, and wakes its thread for the rest.
@@ -197,9 +233,15 @@ impl Sockets {
         cx: &mut Context,
         (node, reading): (Id, Time),
         port: &mut impl ClientPort,
-        thread: &mut Thread,
+        (thread, mut side): (&mut Thread, Option<&mut PortThread>),
     ) {
         let mut has_more = false;
+        if let Some(side) = &mut side {
+            while let Some((client, bytes, relayed)) = side.out.input.pop() {
+                port.receive_dated(client, bytes, relayed.read);
+            }
+            (side.out.answered.take().into_iter()).for_each(|it| lender(port).count(it));
+        }
         let polled_at = std::mem::replace(&mut self.polled_at[node], reading).min(reading);
         port.note_poll(reading);
         for (number, entry) in self.open[node].iter_mut().enumerate() {
@@ -212,24 +254,21 @@ impl Sockets {
                 port.date_connection(client, polled_at);
                 socket.idle_at = polled_at;
             }
-            // A clock that has hidden a pause would put it further back.
-            let arrived = reading.back_by(cx.now - socket.data_at).max(socket.idle_at);
+            if let Some(side) = side.as_deref_mut().filter(|_| socket.is_lent) {
+                let has_hung_up = socket.is_input_ended || socket.is_closed_by_client;
+                if !has_hung_up && lender(port).is_calm(client) {
+                    continue;
+                }
+                socket.take_back(client, side, port);
+            }
+            let arrived = socket.arrival(cx.now, reading);
             if socket.is_input_ended && !std::mem::replace(&mut socket.is_hang_up_told, true) {
                 port.date_hang_up(client, arrived);
                 port.observe(client, reading, socket.sight(cx.now), polled_at);
             }
             if !socket.unread.is_empty() && port.wants_input(client) {
-                let length = match cx.rng.one_in(16) {
-                    true => cx.rng.usize(1..=socket.unread.len()),
-                    false => socket.unread.len(),
-                };
-                let read = Read {
-                    idle_at: socket.idle_at,
-                    arrived: Some(arrived),
-                    is_drained: length == socket.unread.len(),
-                    ..Read::at_once(socket.unread.len(), reading)
-                };
-                port.receive_dated(client, socket.unread.drain(..length).as_slice(), read);
+                let (bytes, read) = socket.read(cx, reading);
+                port.receive_dated(client, &bytes, read);
                 has_more |= socket.has_input() || socket.is_closed_by_client;
             } else if socket.is_closed_by_client {
                 port.close(client);
@@ -253,10 +292,20 @@ impl Sockets {
         cx: &mut Context,
         (node, reading): (Id, Time),
         port: &mut impl ClientPort,
-        thread: &mut Thread,
+        (thread, mut side): (&mut Thread, Option<&mut PortThread>),
     ) {
         while let Some(client) = port.next_ready() {
             let socket = self.open[node][client.0].expect("only an open connection can be ready");
+            if let Some(side) = side.as_deref_mut().filter(|_| self.all[socket].is_lent) {
+                side.thread.wake(cx, cx.now);
+                if lender(port).is_calm(client) && !cx.rng.one_in(32) {
+                    if lender(port).hand_out(client, &mut side.handouts) {
+                        thread.wake(cx, cx.now);
+                    }
+                    continue;
+                }
+                self.all[socket].take_back(client, side, port);
+            }
             let has_looked = port.wants_look(client);
             if has_looked {
                 port.observe(
@@ -277,13 +326,67 @@ impl Sockets {
                 thread.wake(cx, cx.now);
             }
             if !bytes.is_empty() {
-                self.all[socket].acknowledged_at = cx.now + 2 * self.all[socket].latency;
-                self.send(cx, socket, SocketEvent::ToClient(bytes));
+                self.reply(cx, socket, bytes);
             }
+            let socket_is_calm =
+                !(self.all[socket].has_input() || self.all[socket].is_closed_by_client);
             if is_finished {
                 self.send(cx, socket, SocketEvent::NodeCloses);
+            } else if let Some(side) = &mut side
+                && socket_is_calm
+                && lender(port).is_calm(client)
+            {
+                side.port.follow(client, lender(port).lend(client));
+                self.all[socket].is_lent = true;
+                thread.wake(cx, cx.now);
             }
         }
+    }
+
+    /// Gives a node's side port what has arrived for it.
+    pub fn read_lent(
+        &mut self,
+        cx: &mut Context,
+        (node, reading): (Id, Time),
+        side: &mut PortThread,
+    ) {
+        for (number, entry) in self.open[node].iter().enumerate() {
+            let Some(socket) = entry
+                .map(|index| &mut self.all[index])
+                .filter(|it| it.is_lent)
+            else {
+                continue;
+            };
+            if !socket.unread.is_empty() && side.port.wants_input(ClientId(number)) {
+                let (bytes, read) = socket.read(cx, reading);
+                let relayed = Relayed { read, arrival: 0 };
+                (side.port).receive(ClientId(number), &bytes, relayed, &mut side.out);
+            }
+            if socket.unread.is_empty() {
+                socket.idle_at = reading;
+            }
+        }
+    }
+
+    /// Sends all its replies, and wakes its thread if it can read more.
+    pub fn write_lent(&mut self, cx: &mut Context, node: Id, side: &mut PortThread) {
+        while let Some((client, bytes, ())) = side.out.replies.pop() {
+            let socket = self.open[node][client.0].expect("it is taken back before it is closed");
+            self.reply(cx, socket, bytes.to_vec());
+        }
+        let can_be_read = |(number, entry): (usize, &Option<usize>)| {
+            let socket = entry.map(|index| &self.all[index]);
+            socket.is_some_and(|it| it.is_lent && !it.unread.is_empty())
+                && side.port.wants_input(ClientId(number))
+        };
+        if self.open[node].iter().enumerate().any(can_be_read) {
+            side.thread.want(cx.now);
+        }
+    }
+
+    fn reply(&mut self, cx: &mut Context, socket: usize, bytes: Vec<u8>) {
+        self.all[socket].acknowledged_at = cx.now + 2 * self.all[socket].latency;
+        self.send(cx, socket, SocketEvent::ToClient(bytes));
     }
 
     /// The kernel closes the connections of a process that has ended.
@@ -297,4 +400,8 @@ impl Sockets {
     pub fn forget(&mut self, node: Id) {
         self.open[node].clear();
     }
+}
+
+fn lender(port: &mut impl ClientPort) -> &mut dyn Lender {
+    port.lender().expect("a node can lend")
 }
