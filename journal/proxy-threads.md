@@ -34,7 +34,7 @@ Four races had to be closed. We found them by reading, and the tests' threads ca
 
 ## The rest
 
-- **Which thread.** Each gets four clients before the next gets any, so a small application has one thread's links. Connections that have closed already go to the first, where their writes can follow each other on one link. No connection ever moves, so a few very busy ones can share a thread.
+- **Which thread.** Each gets four clients before the next gets any, so a small application has one thread's links. Connections that have closed already go to one thread in long runs, so that their writes can follow each other on one link. No connection ever moves, so a few very busy ones can share a thread.
 - **Memory.** Each thread adds its changes to the shared sums when they pass 128 KiB, or after 4 ms. Exact sums would move a cache line between cores about six times for each request.
 - **Subscriptions** are each thread's own. The nodes already count and order them for many proxies. A proxy can so get four copies of a message, and spreads the work of passing it on.
 - **Below feature level 9** all clients go to the first thread, since only that reads the masters' own clocks.

@@ -57,6 +57,8 @@ pub struct Pipeline<H: Host> {
     /// While the session takes requests, the slots whose first writes wait for the rest.
     gathered: RefCell<Option<Vec<Slot>>>,
     waits: Cell<u64>,
+    /// Since its last attempt at a write, one has had to wait for what a closed client has left.
+    pub(crate) is_in_line: Cell<bool>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -83,6 +85,7 @@ impl<H: Host> Pipeline<H> {
             lines: RefCell::default(),
             gathered: RefCell::default(),
             waits: Cell::new(0),
+            is_in_line: Cell::default(),
         })
     }
 
@@ -191,6 +194,9 @@ impl<H: Host> Pipeline<H> {
     /// The client stands still. Writes go on waiting for its input only at the masters that hold it up, among them
     /// that of this slot.
     pub fn step_aside(&self, held_at: Option<Slot>) {
+        if self.rest.borrow().is_none() {
+            return;
+        }
         let routes = self.host.routes();
         let slots = Vec::from_iter(self.lines.borrow().keys().copied().chain(held_at));
         let stuck = HashSet::from_iter(slots.into_iter().map(|it| routes.owner(it)));
@@ -221,6 +227,14 @@ impl<H: Host> Pipeline<H> {
         if clock.covers(seen) {
             let seen = clock.at(seen).max(self.failures.last_seen());
             self.order.note_passed(self.next_number.get(), seen);
+        }
+    }
+
+    /// Gives back the room that a deep pipeline has taken, if nothing is under way.
+    pub fn trim(&self) {
+        let mut lines = self.lines.borrow_mut();
+        if lines.is_empty() {
+            lines.shrink_to(1);
         }
     }
 
@@ -361,6 +375,7 @@ impl<H: Host> Pipeline<H> {
         let ask = course.origin.client.filter(|_| course.is_across)?;
         claims_of(&self.lines.borrow(), ask)
             .find_map(|(slot, it)| self.obstacle_of(ask, Some(slot), &it.keys))
+            .inspect(|_| self.is_in_line.set(true))
     }
 
     pub fn has_hung_up(&self) -> bool {
@@ -454,6 +469,7 @@ impl<H: Host> Pipeline<H> {
                 Err(earlier) => {
                     Mark::ProxyHeldWriteInOrder.hit();
                     course.has_queued = true;
+                    self.is_in_line.set(true);
                     return Ok(Clearance::Behind(earlier));
                 }
             }
@@ -487,6 +503,7 @@ impl<H: Host> Pipeline<H> {
                 ticket.renew();
             }
             course.has_been_sent = true;
+            self.is_in_line.set(false);
             ticket.stamp = Some(Stamp {
                 follows: Some(follows).filter(|&it| it != Time::NEVER),
                 ..self.stamp(ask, &mut course.stamping, clock, time)
