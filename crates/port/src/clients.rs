@@ -201,6 +201,7 @@ impl Clients {
         wake = wake.min(self.shared.waiters.next_due());
         wake = wake.min(self.sweeper.next_turn(host.log()).max(clock.now));
         self.deliver_messages();
+        self.ring_bells();
         (self.lending).end_turn(clock, &mut self.shared, &mut self.latencies, host);
         let log = host.log();
         self.latencies.end_turn(clock.now, |seq| log.is_saved(seq));
@@ -339,6 +340,7 @@ impl Clients {
         for client in self.connections.ids() {
             self.schedule(client);
         }
+        self.shared.waiters.bells.ring_each(|_| true);
         self.sweeper = Sweeper::default();
         // The numbers of collections and pages that were never saved may be given out again.
         self.shared.hints.clear();
