@@ -102,6 +102,8 @@ pub struct Census {
     /// Those that side ports have answered.
     pub side_requests: u64,
     pub writes_left_out: u64,
+    /// Those that were dropped in an overload, since their clients had given up.
+    pub requests_shed: u64,
     pub buffer_bytes: usize,
     /// When a write was last refused for lack of memory.
     pub last_out_of_memory: Option<Time>,
@@ -147,6 +149,7 @@ impl Shared {
     /// To be called before requests are run, with the map if this node may serve by one.
     pub fn follow_map(&mut self, map: Option<&ClusterMap>) {
         self.feature_level = map.map(|it| it.feature_level).or(self.feature_level);
+        self.waiters.bells.follow(map);
         let revision = map.map(|it| it.functions.revision);
         if std::mem::replace(&mut self.functions_revision, revision) != revision {
             self.scripts
