@@ -93,8 +93,11 @@ impl Hall {
         let Some(mut waiting) = self.waiting.borrow_mut().remove(&number) else {
             return proxy.cluster.hang_ups.tell(close);
         };
-        let arrived = (waiting.accepted.socket).last_arrival(Time(0), proxy.cluster.time());
-        if arrived.is_none_or(|it| open_at < it + SHOWS_A_WAIT) {
+        let socket = &waiting.accepted.socket;
+        let has_waited = socket.stay() >= SHOWS_A_WAIT
+            || (socket.last_arrival(Time(0), proxy.cluster.time()))
+                .is_some_and(|it| it + SHOWS_A_WAIT <= open_at);
+        if !has_waited {
             waiting.close = Some(close);
             self.waiting.borrow_mut().insert(number, waiting);
             return self.departed.borrow_mut().push_back(number);

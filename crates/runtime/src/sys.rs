@@ -305,9 +305,15 @@ pub fn since_last_sent(socket: std::os::fd::RawFd) -> Duration {
     tcp_info(socket).since_sent
 }
 
+/// How long after its last data a TCP socket has last heard from its peer, as by its close. A reset does not count.
+pub fn heard_after_data(socket: std::os::fd::RawFd) -> Duration {
+    tcp_info(socket).heard_after_data
+}
+
 /// Part of what the kernel knows of a TCP socket. What it does not tell is zero.
 pub struct TcpInfo {
     pub since_sent: Duration,
+    pub heard_after_data: Duration,
     pub packets_under_way: u64,
     /// Its oldest packet under way has been sent again after a timeout.
     pub is_repeating: bool,
@@ -315,8 +321,8 @@ pub struct TcpInfo {
 
 #[expect(unsafe_code)]
 pub fn tcp_info(socket: std::os::fd::RawFd) -> TcpInfo {
-    // The start of `struct tcp_info`, up to `tcpi_last_data_sent`.
-    let mut info = [0u8; 48];
+    // The start of `struct tcp_info`, up to `tcpi_last_ack_recv`.
+    let mut info = [0u8; 60];
     let mut length = size_of_val(&info) as libc::socklen_t;
     let (level, value) = (libc::IPPROTO_TCP, info.as_mut_ptr().cast());
     // SAFETY: the call writes at most `length` bytes, or nothing if it fails.
@@ -324,6 +330,7 @@ pub fn tcp_info(socket: std::os::fd::RawFd) -> TcpInfo {
     let word = |at: usize| u64::from(u32::from_ne_bytes(std::array::from_fn(|it| info[at + it])));
     TcpInfo {
         since_sent: Duration::from_millis(word(44)),
+        heard_after_data: Duration::from_millis(word(52).saturating_sub(word(56))),
         packets_under_way: word(24),
         is_repeating: info[2] > 0,
     }

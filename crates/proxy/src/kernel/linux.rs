@@ -234,6 +234,10 @@ impl Socket for LinuxSocket {
         runtime::since_last_sent(self.socket)
     }
 
+    fn stay(&self) -> Duration {
+        runtime::heard_after_data(self.socket)
+    }
+
     #[inline]
     fn arrival(&self, after: Time, now: Time) -> Option<Time> {
         let last = *lock(self.tcp.as_ref()?);

@@ -67,6 +67,8 @@ struct Side {
     /// A reset is reported to one read.
     has_error: bool,
     opened_at: Duration,
+    /// From the last byte that came to the end of input.
+    stay: Duration,
     /// That of the last byte that was read.
     arrival: Option<Duration>,
     /// Of a reader, and of a writer.
@@ -261,6 +263,9 @@ impl Wire {
             room -= length;
         }
         if sender.has_ended_input && sender.unsent.is_empty() {
+            if let Some((_, last)) = receiver.unread.back().filter(|_| !receiver.has_heard_end) {
+                receiver.stay = now() - *last;
+            }
             receiver.hear_end();
         }
     }
@@ -417,6 +422,11 @@ impl kernel::Socket for Handle {
     fn age(&self) -> Duration {
         let opened_at = self.wire().sides[self.1].opened_at;
         (now() - opened_at) * self.has_dates().into()
+    }
+
+    fn stay(&self) -> Duration {
+        let stay = self.wire().sides[self.1].stay;
+        stay * self.has_dates().into()
     }
 
     fn arrival(&self, _: Time, _: Time) -> Option<Time> {
