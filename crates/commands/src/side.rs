@@ -17,7 +17,7 @@ use scatterback_log::Log;
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::side::Permit;
 use scatterback_protocol::{Slot, Time};
-use scatterback_spec::{Command, Role};
+use scatterback_spec::{Command, Keys, Role};
 
 /// A request that names keys of one slot, and that any user may run without changing them.
 #[derive(Clone, Copy)]
@@ -120,8 +120,9 @@ impl Runner {
         (keys.level, keys.calendar) = (permit.level, permit.calendar);
         (keys.work_max, keys.deadline) = (self.work_max, self.timer.deadline());
         keys.is_of_saved = is_of_saved;
-        if !self.hints.is_empty() {
-            keys.hints = arena.alloc_slice_copy(&self.hints);
+        keys.hints = &self.hints;
+        if args.len() > 2 && command.keys != Keys::First {
+            keys.prefetch(command.keys_in(args));
         }
         self.named.clear();
         let mut call = scatterback_datatypes::Call {

@@ -74,6 +74,6 @@ pub use scatterback_format::entry::{
 pub use scatterback_format::fields::{FieldTimes, LaneTimes};
 pub use scatterback_format::intent::{Intent, WriteList};
 pub use scatterback_format::varint::Varint;
-pub use store::{BufferId, PLACE_STEP, SlotState, hidden_tag};
+pub use store::{BufferId, PLACE_STEP, SlotState, hidden_tag, prefetch};
 pub use sweeper::DATES_KEPT;
 pub use tail::{Appended, Superseded};

@@ -357,6 +357,7 @@ impl Clients {
 
     fn release_saved(&mut self, host: &mut dyn Host) {
         let log = host.log();
+        self.connections.prefetch_saved(log);
         while let Some((seq, client)) = self.connections.first_gated()
             && log.is_saved(seq)
         {

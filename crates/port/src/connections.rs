@@ -4,6 +4,7 @@
 use crate::connection::Connection;
 use crate::queue::ClientQueue;
 use scatterback_commands::session::Session;
+use scatterback_log::{Log, prefetch};
 use scatterback_protocol::machine::ClientId;
 use scatterback_protocol::{Seq, Time};
 use std::collections::BTreeSet;
@@ -14,6 +15,7 @@ const UNSAVED_MAX: Duration = Duration::from_secs(10);
 /// What an empty buffer keeps for next time: much while memory is plentiful, and little otherwise.
 const SPARE_BYTES_PLENTY: usize = 256 << 10;
 const SPARE_BYTES_SCARCE: usize = 1 << 10;
+const PREFETCHED_MAX: usize = 256;
 
 pub struct Connections {
     /// The position of an entry is its [`ClientId`].
@@ -83,6 +85,30 @@ impl Connections {
     #[inline]
     pub fn get_mut(&mut self, client: ClientId) -> Option<&mut Connection> {
         Some(&mut self.entries.get_mut(client.0)?.as_mut()?.connection)
+    }
+
+    /// Among a thousand connections, each is out of the cache by its next turn. Fetching many at once takes little
+    /// longer than one.
+    pub fn prefetch(&self, clients: impl Iterator<Item = ClientId> + Clone) {
+        let connections = clients
+            .take(PREFETCHED_MAX)
+            .filter_map(|it| self.entries.get(it.0)?.as_deref());
+        for entry in connections.clone() {
+            let lines = (0..size_of::<Entry>() + 63).step_by(64);
+            lines.for_each(|it| prefetch(std::ptr::from_ref(entry).wrapping_byte_add(it)));
+        }
+        for Entry { connection, .. } in connections {
+            connection.input.prefetch();
+            connection.output.prefetch();
+        }
+    }
+
+    /// Prefetches the connections whose first replies that were kept back are saved.
+    pub fn prefetch_saved(&self, log: &Log) {
+        let saved = self.gated.iter().take_while(|it| log.is_saved(it.0));
+        if saved.clone().nth(1).is_some() {
+            self.prefetch(saved.map(|it| it.1));
+        }
     }
 
     /// Every id that may be in use.

@@ -6,6 +6,7 @@ use scatterback_commands::arguments::Args;
 use scatterback_commands::families::once::PREFIX_ARGS;
 use scatterback_datatypes::score;
 use scatterback_keyspace::read_ahead::Wanted;
+use scatterback_log::prefetch;
 use scatterback_protocol::Time;
 use scatterback_protocol::door::READ_ON_BYTES;
 use scatterback_resp::parser::{Malformed, Parsed, Parser};
@@ -61,6 +62,12 @@ impl Input {
             self.bytes.drain(..std::mem::take(&mut self.start));
         }
         self.bytes.extend_from_slice(bytes);
+    }
+
+    /// The start of its buffer, and the parser's.
+    pub fn prefetch(&self) {
+        (0..3).for_each(|line| prefetch(self.bytes.as_ptr().wrapping_add(line * 64)));
+        prefetch(self.parser.arguments().as_ptr());
     }
 
     pub fn has_room(&self) -> bool {

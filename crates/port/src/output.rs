@@ -1,6 +1,6 @@
 //! A connection's replies, in order, each kept back until what it shows is saved.
 
-use scatterback_log::Log;
+use scatterback_log::{Log, prefetch};
 use scatterback_protocol::{Seq, Time};
 use scatterback_resp::reply::Reply;
 use std::collections::VecDeque;
@@ -112,6 +112,11 @@ impl Output {
     pub fn throttle(&mut self, backlog_bytes: usize) {
         self.is_throttled =
             self.unsaved_bytes >= BACKLOG_SHARE_BYTES && backlog_bytes >= LONG_BACKLOG_BYTES;
+    }
+
+    pub fn prefetch(&self) {
+        prefetch(self.reply.bytes.as_ptr());
+        prefetch(self.gates.as_slices().0.as_ptr());
     }
 
     pub fn first_gate(&self) -> Option<Gate> {

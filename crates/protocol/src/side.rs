@@ -157,6 +157,9 @@ pub trait Lender {
     /// Whether a connection can be lent, or stay so. The driver asks after each input, and before each handout.
     fn is_calm(&self, client: ClientId) -> bool;
 
+    /// Makes it faster to receive this input.
+    fn prefetch(&self, input: &VecDeque<Parcel<Relayed>>);
+
     /// It must have no output.
     fn lend(&mut self, client: ClientId) -> Handout;
 
@@ -212,6 +215,10 @@ impl<T> Parcel<T> {
         self.items.is_empty()
     }
 
+    pub fn clients(&self) -> impl Iterator<Item = ClientId> + Clone {
+        self.items.iter().map(|it| it.0)
+    }
+
     #[inline]
     pub fn push(&mut self, client: ClientId, bytes: &[u8], note: T) {
         let start = self.begin_item();
@@ -249,11 +256,11 @@ impl<T> Parcel<T> {
         });
     }
 
-    /// Leaves an empty one with room for as much again.
+    /// Leaves an empty one with room for more than as much.
     pub fn take(&mut self) -> Parcel<T> {
         let next = Parcel {
-            bytes: Vec::with_capacity(self.bytes.len().min(64 << 10)),
-            items: VecDeque::with_capacity(self.items.len()),
+            bytes: Vec::with_capacity((2 * self.bytes.len()).min(64 << 10)),
+            items: VecDeque::with_capacity(2 * self.items.len()),
         };
         std::mem::replace(self, next)
     }

@@ -24,6 +24,7 @@ pub(crate) use chain::Chain;
 pub(crate) use dead_tombstones::SlotGroup;
 pub(crate) use index::{ENTRY_BYTES_AVERAGE, Found, Index, KeyHash, Tally};
 pub use index::{PLACE_STEP, SlotState, hidden_tag};
+pub use region::prefetch;
 
 use crate::Config;
 use crate::memory::Footprint;

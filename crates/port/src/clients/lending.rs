@@ -10,8 +10,9 @@ use scatterback_commands::shared::Shared;
 use scatterback_commands::{Command, Host, Lendable};
 use scatterback_log::Log;
 use scatterback_protocol::machine::ClientId;
-use scatterback_protocol::side::{Answered, Handout, Lender, Parcel, SidePort, Terms};
+use scatterback_protocol::side::{Answered, Handout, Lender, Parcel, Relayed, SidePort, Terms};
 use scatterback_protocol::{Clock, LogId, Time};
+use std::collections::VecDeque;
 
 /// Longer output is not worth a copy.
 const HANDOUT_BYTES_MAX: usize = 1 << 20;
@@ -82,6 +83,14 @@ impl Lender for Clients {
 
     fn is_calm(&self, client: ClientId) -> bool {
         (self.connections.get(client)).is_some_and(|it| is_calm(it, self.now))
+    }
+
+    fn prefetch(&self, input: &VecDeque<Parcel<Relayed>>) {
+        for parcel in input {
+            let lines = parcel.bytes.chunks(64).take(32);
+            lines.for_each(|it| scatterback_log::prefetch(it.as_ptr()));
+        }
+        (self.connections).prefetch(input.iter().flat_map(Parcel::clients));
     }
 
     fn lend(&mut self, client: ClientId) -> Handout {

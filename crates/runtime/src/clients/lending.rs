@@ -177,6 +177,7 @@ impl Clients {
             ports.to_move.extend(stuck);
         }
         ports.take_reports(lender(port));
+        lender(port).prefetch(&ports.input);
         let mut relays = 0;
         while let Some(mut parcel) = ports.input.pop_front_if(|_| relays < RELAYS_PER_TURN_MAX) {
             ports.inbox.bytes.fetch_sub(parcel.bytes.len(), Relaxed);

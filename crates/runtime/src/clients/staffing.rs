@@ -18,6 +18,8 @@ const SATURATED: f32 = 0.9;
 const TOO_BUSY: f32 = 0.65;
 const AIM: f32 = 0.45;
 const TOO_IDLE: f32 = 0.3;
+/// A load that hovers must not move all connections back and forth.
+const MARGIN: f32 = 1.25;
 
 /// How many a node may have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -74,7 +76,7 @@ impl Staffing {
             _ if reading.at < self.lull_began.at + LULL => return count,
             _ => match reading.since(self.lull_began) {
                 (rate, busy) if rate < RATE_FOR_LAST && busy < TOO_IDLE => 0,
-                (_, busy) if busy / (count as f32) < TOO_IDLE => needed(busy),
+                (_, busy) if busy / (count as f32) < TOO_IDLE => needed(busy * MARGIN).min(count),
                 _ => count,
             },
         };
