@@ -152,7 +152,7 @@ impl Side {
 
     fn sit(&mut self, log: &Log, now: Time, out: &mut SideOutbox) {
         let permit = log.notice.permit.filter(|it| now < it.until);
-        if !self.rounds.follow(permit) && !Mutant::SidePortUsesOldAnswers.is_on() {
+        if !self.rounds.follow(permit) {
             let ticket = self.rounds.next_ticket();
             let unwitnessed = self.waiting.iter_mut().filter(|it| !it.is_witnessed());
             unwitnessed.for_each(|it| it.ticket = ticket);

@@ -43,10 +43,10 @@ struct Answer {
 impl Rounds {
     /// Only a question that has yet to be sent reaches it.
     pub fn next_ticket(&self) -> Time {
-        match Mutant::SidePortUsesOldAnswers.is_on() {
-            true => self.asked.max(Time(1)),
-            false => self.asked + Duration::from_nanos(1),
+        if Mutant::SidePortUsesOldAnswers.is_on() && self.answered() > Time(0) {
+            return self.answered();
         }
+        self.asked + Duration::from_nanos(1)
     }
 
     pub fn is_resting(&self, now: Time) -> bool {

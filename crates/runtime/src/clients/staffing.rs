@@ -8,18 +8,17 @@ use std::time::Duration;
 
 /// An heir is at full strength a few of these after its clients have found it.
 const WINDOW: Duration = Duration::from_millis(10);
-/// It lets threads go only for a lull of this long.
-const LULL: Duration = Duration::from_millis(300);
+/// Unless its threads are saturated, it goes by their average over this long.
+const PERIOD: Duration = Duration::from_millis(200);
 /// Reads from sockets a second.
 const RATE_FOR_FIRST: f32 = 2000.0;
 const RATE_FOR_LAST: f32 = 500.0;
 /// Shares of a thread's time. Beyond the first, nothing says how many would be enough.
 const SATURATED: f32 = 0.9;
-const TOO_BUSY: f32 = 0.65;
+const GROWTH: usize = 4;
+/// Between these two nothing changes, since each change moves all connections.
+const TOO_BUSY: f32 = 0.6;
 const AIM: f32 = 0.45;
-const TOO_IDLE: f32 = 0.3;
-/// A load that hovers must not move all connections back and forth.
-const MARGIN: f32 = 1.25;
 
 /// How many a node may have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,7 +40,7 @@ pub struct Staffing {
     pub allowed: PortThreads,
     pub at_work: usize,
     window_began: Reading,
-    lull_began: Reading,
+    period_began: Reading,
 }
 
 impl Staffing {
@@ -50,7 +49,7 @@ impl Staffing {
             allowed,
             at_work: 0,
             window_began: Reading::default(),
-            lull_began: Reading::default(),
+            period_began: Reading::default(),
         }
     }
 
@@ -66,21 +65,23 @@ impl Staffing {
             PortThreads::UpTo(most) => most,
             PortThreads::Always(count) => return count,
         };
-        let (count, needed) = (self.at_work, |busy: f32| {
-            (busy / AIM).ceil().max(1.0) as usize
-        });
-        let wanted = match busy / count as f32 {
-            _ if count == 0 => usize::from(rate >= RATE_FOR_FIRST && are_cores_spare()),
-            SATURATED.. => most,
-            TOO_BUSY.. => needed(busy),
-            _ if reading.at < self.lull_began.at + LULL => return count,
-            _ => match reading.since(self.lull_began) {
-                (rate, busy) if rate < RATE_FOR_LAST && busy < TOO_IDLE => 0,
-                (_, busy) if busy / (count as f32) < TOO_IDLE => needed(busy * MARGIN).min(count),
-                _ => count,
-            },
+        let count = self.at_work;
+        let wanted = if count == 0 {
+            usize::from(rate >= RATE_FOR_FIRST && are_cores_spare())
+        } else if busy >= SATURATED * count as f32 {
+            count * GROWTH
+        } else if reading.at < self.period_began.at + PERIOD {
+            return count;
+        } else {
+            let (rate, busy) = reading.since(self.period_began);
+            let needed = (busy / AIM).ceil() as usize;
+            match busy > TOO_BUSY * count as f32 {
+                true => needed,
+                false if rate < RATE_FOR_LAST && needed <= 1 => 0,
+                false => needed.clamp(1, count),
+            }
         };
-        self.lull_began = reading;
+        self.period_began = reading;
         wanted.min(most)
     }
 }
@@ -124,7 +125,7 @@ mod tests {
             (100, 1000),
             (100, 20_000),
             (2, 900_000),
-            (20, 100),
+            (5, 100),
             (100, 100_000),
             (100, 20_000),
             (100, 100),

@@ -247,9 +247,11 @@ pub fn slot_is_anothers(world: &mut World) {
 /// The replay gets nothing, so the key is there only once it has been fetched.
 pub fn heir_has_yet_to_replay(world: &mut World) {
     let subject = settled_subject(world);
-    world.fill_heads(subject, 2);
-    Reader::new(world, subject).ask(world, "SET @:cold 1");
-    world.fill_heads(subject, 2);
+    let writer = Reader::new(world, subject);
+    for number in 0..4 {
+        writer.ask(world, &format!("SET @:{number} 1"));
+        world.fill_heads(subject, 2);
+    }
     world.obstruct(Fate::Lost, SECOND * 2, |it| {
         matches!(it.message, Master(ToMaster::Chunk(_)))
     });
@@ -258,12 +260,18 @@ pub fn heir_has_yet_to_replay(world: &mut World) {
     world.set(subject.key);
     world.run_for(SECOND / 2);
     let reader = Reader::at(world, heir, subject);
-    let restoring = Mark::ServedWhileRestoring.hits();
-    reader.warm_up(world, "GET @");
-    if !matches!(reader.ask(world, "GET @:cold"), Some(Reply::Bulk(_))) {
-        Promise::RightAnswers.fail("a side port took a key for absent that was not replayed");
+    for number in 0..4 {
+        reader.warm_up(world, "GET @");
+        if !matches!(
+            reader.ask(world, &format!("GET @:{number}")),
+            Some(Reply::Bulk(_))
+        ) {
+            Promise::RightAnswers.fail("a side port took a key for absent that was not replayed");
+        }
     }
-    let reply = reader.read_without_serving_thread(world, heir, "GET @:cold");
+    reader.warm_up(world, "GET @:0");
+    let restoring = Mark::ServedWhileRestoring.hits();
+    let reply = reader.read_without_serving_thread(world, heir, "GET @:0");
     assert!(matches!(reply, Some(Reply::Bulk(_))), "{reply:?}");
     assert!(Mark::ServedWhileRestoring.hits() > restoring);
 }
