@@ -9,7 +9,7 @@ pub use lending::Ports;
 pub use port_thread::Setting;
 pub use staffing::PortThreads;
 
-use crate::arrivals::{Almanac, Arrival, note_arrivals, peek_arrival};
+use crate::arrivals::{Almanac, note_arrivals, peek_arrival};
 use crate::clock;
 use crate::driver::Source;
 use crate::listener::{Listener, TURNS_FOR_BACKLOG};
@@ -344,19 +344,10 @@ impl Clients {
             if is_stranger {
                 self.strangers.enter(key, addr.ip());
             }
+            let stream = Stream::new(stream, session.map(Into::into));
             self.sockets.insert(Socket {
-                stream: Stream::new(stream, session.map(Into::into)),
-                readiness,
-                broken: false,
                 bytes_as_stranger: is_stranger.then_some(0),
-                arrival: Arrival::default(),
-                date: Time(0),
-                idle_at: self.accepted_until,
-                is_hang_up_dated: false,
-                in_to_read: false,
-                in_to_write: false,
-                calm_replies: 0,
-                relayed: Vec::new(),
+                ..Socket::new(stream, readiness, self.accepted_until)
             });
             if ending {
                 self.look(key, self.accepted_until, port);

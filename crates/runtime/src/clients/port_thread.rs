@@ -269,13 +269,16 @@ impl Desk {
         self.orders = orders;
     }
 
-    fn admit(&mut self, key: usize, socket: Box<Socket>, handout: Handout) {
+    fn admit(&mut self, key: usize, mut socket: Box<Socket>, handout: Handout) {
         // It stays registered with the serving thread too.
         let result = (self.registry).register(
             &mut SourceFd(&socket.stream.socket.as_raw_fd()),
             Token(key),
             Interest::READABLE,
         );
+        // This thread's earlier polls say nothing of it, and it may have filled on its way here (rule: no-late-writes).
+        (socket.readiness.readable, socket.in_to_read) = (true, true);
+        self.to_read.push_back(key);
         if self.guests.len() <= key {
             self.guests.resize_with(key + 1, || None);
         }
@@ -525,4 +528,77 @@ fn ask(common: &Common, datagrams: &mut Datagrams) -> bool {
         datagrams.send(to, cluster, message);
     }
     has_any
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::readiness::Readiness;
+    use crate::stream::Stream;
+    use scatterback_protocol::ClusterId;
+    use scatterback_protocol::message::Message;
+    use std::io::Write;
+
+    struct PassesAllOn;
+
+    impl SidePort for PassesAllOn {
+        fn receive(
+            &mut self,
+            client: ClientId,
+            bytes: &[u8],
+            relayed: Relayed,
+            out: &mut SideOutbox,
+        ) {
+            out.input.push(client, bytes, relayed);
+        }
+        fn wants_input(&self, _: ClientId) -> bool {
+            true
+        }
+        fn poll(&mut self, _: &dyn Fn() -> Time, _: &dyn Fn() -> bool, _: &mut SideOutbox) -> Time {
+            Time(0)
+        }
+        fn follow(&mut self, _: ClientId, _: Handout) {}
+        fn release(&mut self, _: ClientId, _: &mut SideOutbox) {}
+        fn ask(&mut self, _: Time, _: &mut SideOutbox) {}
+        fn hear(&mut self, _: Time, _: ClusterId, _: Message) {}
+        fn set_company(&mut self, _: usize) {}
+    }
+
+    /// The serving thread may be paused just as it lends a socket. The door would then take the client for alive.
+    #[test]
+    fn input_that_came_before_a_socket_was_lent_is_not_taken_for_later() {
+        let any = Addr::from(([127, 0, 0, 1], 0));
+        let listener = std::net::TcpListener::bind(any).unwrap();
+        let mut client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (stream, idle_at) = (listener.accept().unwrap().0, clock::now());
+        stream.set_nonblocking(true).unwrap();
+        client.write_all(b"SET k old\r\n").unwrap();
+        let stream = Stream::new(mio::net::TcpStream::from_std(stream), None);
+        let socket = Socket::new(stream, Readiness::default(), idle_at);
+
+        let (mail, bytes) = (Mailbox::new(), AtomicUsize::new(0));
+        let inbox = Arc::new(Inbox { mail, bytes });
+        let setting = Setting {
+            addrs: (any, any),
+            keyring: None,
+            spinning: Spinning::Never,
+        };
+        let thread = PortThread::start(Box::new(PassesAllOn), setting, inbox.clone()).unwrap();
+        while thread.load().busy_ns.load(Relaxed) == 0 {
+            std::thread::yield_now();
+        }
+        let handout = Handout {
+            input_end: 0,
+            terms: None,
+        };
+        thread.give(&mut vec![Order::Lend(0, socket.into(), handout)]);
+        let mut reports = Vec::new();
+        while !inbox.mail.take(&mut reports) {
+            std::thread::yield_now();
+        }
+        let Report::Input(parcel) = &mut reports[0] else {
+            panic!("it has read nothing")
+        };
+        assert_eq!(parcel.pop().unwrap().2.read.idle_at, idle_at);
+    }
 }

@@ -54,6 +54,23 @@ enum Place {
 }
 
 impl Socket {
+    pub fn new(stream: Stream, readiness: Readiness, idle_at: Time) -> Socket {
+        Socket {
+            stream,
+            readiness,
+            broken: false,
+            bytes_as_stranger: None,
+            arrival: Arrival::default(),
+            date: Time(0),
+            idle_at,
+            is_hang_up_dated: false,
+            in_to_read: false,
+            in_to_write: false,
+            calm_replies: 0,
+            relayed: Vec::new(),
+        }
+    }
+
     /// Whether it has been left unread for so long that it may have filled.
     #[inline]
     pub fn may_have_filled(&self, now: Time) -> bool {

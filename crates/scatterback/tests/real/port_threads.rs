@@ -86,6 +86,20 @@ impl Scene {
         digits.split([',', '\r']).next().unwrap().parse().unwrap()
     }
 
+    /// It then has nothing locked.
+    fn stop_in_sleep(&self, thread: &str) -> StoppedThread {
+        let pid = self
+            .secured
+            .cluster
+            .pid_of(&self.name)
+            .unwrap()
+            .as_raw_pid() as u32;
+        eventually("it is stopped in its sleep", || {
+            let stopped = StoppedThread::new(pid, thread);
+            (stopped.is_in_poll(pid).then_some(stopped)).ok_or("it was awake")
+        })
+    }
+
     /// A port thread has answered it.
     fn lent(&self) -> Link {
         let mut link = self.connect();
@@ -224,22 +238,44 @@ fn an_abandoned_write_replaces_no_newer_value_whichever_thread_has_read_either()
     }
 }
 
-/// It is stopped while it sleeps, and so has nothing locked.
 #[test]
 fn a_port_thread_that_is_stuck_loses_its_connections_and_no_write_is_passed() {
     let scene = Scene::start(false, "1");
     let (mut gone, mut stays) = (scene.lent(), scene.lent());
-    let pid = scene.secured.cluster.pid_of(&scene.name).unwrap();
-    let pid = pid.as_raw_pid() as u32;
-    let _stopped = eventually("it is stopped in its sleep", || {
-        let stopped = StoppedThread::new(pid, "port");
-        stopped
-            .is_in_poll(pid)
-            .then_some(stopped)
-            .ok_or("it was awake")
-    });
+    let _stopped = scene.stop_in_sleep("port");
     gone.send(["SET {x}k old"]);
     gone.close();
     assert_eq!(scene.connect().ask("APPEND {x}k new"), ":6");
     assert_eq!(stays.ask("GET {x}k"), "oldnew");
+}
+
+/// (rule: no-late-writes)
+#[test]
+fn a_newer_value_stays_if_a_close_is_stuck_behind_the_input_of_a_lent_socket() {
+    let scene = Scene::start(false, "1");
+    scene.lent().close();
+    let mut next = scene.connect();
+    eventually("the first connection has ended", || {
+        let list = scene.connect().ask("CLIENT LIST");
+        (list.lines().count() == 2).then_some(()).ok_or(list)
+    });
+    let port = scene.stop_in_sleep("port");
+    let mut gone = scene.connect();
+    (0..4).for_each(|_| assert_eq!(gone.ask("PING"), "+PONG"));
+    let serving = scene.stop_in_sleep("scatterback");
+    gone.socket.set_nonblocking(true).unwrap();
+    let requests = b"SET {x}k old\r\n".repeat(1000);
+    while gone.socket.write_all(&requests).is_ok() {}
+    std::thread::sleep(Duration::from_millis(300));
+    drop(gone);
+    next.send(["SET {x}k new"]);
+    drop(port);
+    std::thread::sleep(Duration::from_millis(50));
+    drop(serving);
+    assert_eq!(next.reply(), "+OK");
+    eventually("the closed connection has ended", || {
+        let list = next.ask("CLIENT LIST");
+        (list.lines().count() == 1).then_some(()).ok_or(list)
+    });
+    assert_eq!(next.ask("GET {x}k"), "new");
 }
