@@ -1,4 +1,5 @@
 use super::*;
+use crate::Arrival;
 use crate::sys::tcp_info;
 use What::{Close, Input};
 use mio::{Events, Poll};
