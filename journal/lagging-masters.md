@@ -75,3 +75,5 @@ The time that the client has waited would not do, since it may have waited in an
 ## On real processes
 
 Four scenarios of the audit kept all 41 promises that they check, in 3.7 million requests and 135 faults on a busy machine (seed 70311, 60c59584). They were `short-hidden-pauses`, `hidden-pauses`, `hasty-clients` and `minority-clocks`. One clean run says little about a case that came once in 62,100.
+
+Pipelines of 500 direct `SET`s took 3,650, 2,950 and 2,890 ns each at their master before these changes, and 2,680, 2,810 and 3,170 after (9d4a0b37 and 60c59584, in turn, on a very busy machine). `HSET`s took 5,540, 4,270 and 4,580, and then 4,010, 3,600 and 5,090. So the runs show no cost. The table for a new master's fields came later, and was not timed.

@@ -40,3 +40,14 @@ Both bugs were older.
 
 `PUBSUB CHANNELS` and `NUMPAT` in a proxy's script told of one node. They now use the same census as its counts, which asks every node. The names may take 1 MiB, and beyond that the script gets an error.
 On six real nodes with 20 channels and 7 patterns, a script found 4 and 1 at 0.5.0, and finds all now.
+
+## What it costs
+
+One client of a proxy ran a script that counts and publishes on one channel, among six nodes on three cores of a very busy machine. Each figure is the median of 3,000, in µs, and the builds ran in turn (9d4a0b37 and 60c59584).
+
+| the scripts' keys are at | before | after |
+|---|---|---|
+| one master | 960, 628, 723 | 655, 763, 768 |
+| all masters in turn, so that each message has a rival | 1,411, 796, 803 | 870, 1,014, 906 |
+
+The runs differ by more than the round trip that we expect, which is about 100 µs there.
