@@ -52,6 +52,7 @@ Such a time now counts for one attempt, and a master takes no sign of life from 
 ## Writes that were dropped for no rival
 
 - **Seed 3697:** by our reading of the trace, the rival had run at a master that was cut off, and was never saved. After a write's deadline, `-LATE` now waits until the log is saved, so the door tries the heir if it never is. Before the deadline it does not, since each repeat on a hot key would cost a sync.
+- **Seed 8189 of 8f96093e:** the rival had been dropped unsaved, for lack of machines, and the ring still had it. After such a drop the ring now counts as forgotten, and the entries decide. To take out only the dropped writes would need a sequence number in each of its entries.
 - **Seed 1385 of an intermediate commit:** all nodes restarted, and the new era stepped the time by 46 ms. One proxy missed that for 1.5 s, because its rounds are 250 ms apart and fell into outages. A door now asks at once when two of its three nodes have died, and then after 8, 16 and 32 ms and so on. That narrows case C, and cannot close it.
 
 - **A write of a field gave way to any later write of its key, even at the heir,** whose ring knows the fields. That is the usual case, since a write is held because its master is down. The heir's own write had replaced the date by which the dead master's were judged.

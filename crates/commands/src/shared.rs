@@ -144,6 +144,13 @@ impl Shared {
         self.new_keys.lose_track();
     }
 
+    /// The log has undone its unsaved records, for that reason or because its master was declared dead.
+    pub fn forget_unsaved(&mut self) {
+        // The numbers of collections and pages that were never saved may be given out again.
+        self.hints.clear();
+        self.written.forget_unsaved();
+    }
+
     /// To be called before requests are run, with the map if this node may serve by one.
     pub fn follow_map(&mut self, map: Option<&ClusterMap>) {
         self.feature_level = map.map(|it| it.feature_level).or(self.feature_level);

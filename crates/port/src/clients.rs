@@ -337,8 +337,7 @@ impl Clients {
             self.schedule(client);
         }
         self.sweeper = Sweeper::default();
-        // The numbers of collections and pages that were never saved may be given out again.
-        self.shared.hints.clear();
+        self.shared.forget_unsaved();
         self.latencies.abandon_unsaved();
     }
 

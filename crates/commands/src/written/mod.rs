@@ -263,6 +263,14 @@ impl Written {
         self.fields.retract(tag_of(trade));
     }
 
+    /// The log has undone its last writes, which must make no other late. Where entries have dates, those now decide.
+    pub fn forget_unsaved(&mut self) {
+        if self.clocks.steady_time(Time(0)).is_some() {
+            self.keys.distrust();
+            self.fields.distrust();
+        }
+    }
+
     #[inline]
     fn note_deed(&mut self, mut deed: Deed, sent_by: Option<Time>, now: Time) {
         deed.at = sent_by

@@ -23,6 +23,8 @@ pub struct Ring {
     /// How many have left it, all of them from before `known_since`.
     dropped: u64,
     pub known_since: Time,
+    /// Those from before this may have been undone, and are no rivals.
+    trusted_since: Time,
     forgotten: Forgotten,
     /// The last of each, with the time at which it ran.
     buckets: Box<[(Link, Time); BUCKETS]>,
@@ -86,6 +88,7 @@ impl Default for Ring {
             entries: VecDeque::with_capacity(ENTRIES_MAX),
             dropped: 0,
             known_since: Time(0),
+            trusted_since: Time(0),
             forgotten: Forgotten::default(),
             buckets: Box::new([(0, Time(0)); BUCKETS]),
         }
@@ -132,7 +135,15 @@ impl Ring {
             forgotten.other_door_at = self.known_since;
         }
         forgotten.writer = writer;
-        (self.dropped, self.known_since) = (self.dropped + 1, Time(oldest.ran_at.0 + 1));
+        self.dropped += 1;
+        self.known_since = self.known_since.max(Time(oldest.ran_at.0 + 1));
+    }
+
+    /// All writes so far count as forgotten.
+    pub fn distrust(&mut self) {
+        let since = self.last_write().map_or(Time(0), |it| Time(it.0 + 1));
+        (self.known_since, self.trusted_since) = (since, since);
+        (self.forgotten.other_writer_at, self.forgotten.other_door_at) = (since, since);
     }
 
     #[inline]
@@ -157,6 +168,7 @@ impl Ring {
     pub fn rivals(&self, timed: &Timed, count: usize) -> impl Fn(u64) -> bool {
         // Since then, this node's clock may have gained a 64th on the cluster's.
         let from = (timed.since).back_by((timed.arrived - timed.since) / 64);
+        let from = from.max(self.trusted_since);
         let listed = (count > BUCKETS / 4).then(|| {
             let latest = self.entries.iter().rev();
             let rivals = latest.take_while(|it| it.ran_at >= from);

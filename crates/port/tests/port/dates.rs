@@ -237,6 +237,19 @@ fn a_new_masters_own_writes_count_only_against_what_they_meet() {
 }
 
 #[test]
+fn a_write_that_was_dropped_unsaved_is_no_rival() {
+    let rig = &mut Rig::new();
+    let stamp = begin(rig);
+    rig.ask("SET {s}2 saved;HSET h g saved");
+    rig.send(2, "SET s dropped");
+    rig.wait_ms(30);
+    crate::dropped_writes::drop_unsaved(rig);
+    assert_eq!(forward(rig, stamp, "SET s old"), "+OK");
+    assert!(forward(rig, stamp, "SET {s}2 old").starts_with("-LATE"));
+    assert!(forward(rig, stamp, "HSET h g old").starts_with("-LATE"));
+}
+
+#[test]
 fn before_its_deadline_a_write_is_late_only_for_an_overwrite() {
     catching(&[Mutant::OverwriteHasGrace], |_| {
         check_table(Meanwhile::NoTime)
