@@ -199,6 +199,7 @@ impl Clients {
         wake = wake.min(self.shared.waiters.next_due());
         wake = wake.min(self.sweeper.next_turn(host.log()).max(clock.now));
         self.deliver_messages();
+        self.ring_bells();
         (self.lending).end_turn(clock, &mut self.shared, &mut self.latencies, host);
         let log = host.log();
         self.latencies.end_turn(clock.now, |seq| log.is_saved(seq));
@@ -336,6 +337,7 @@ impl Clients {
         for client in self.connections.ids() {
             self.schedule(client);
         }
+        self.shared.waiters.bells.ring_each(|_| true);
         self.sweeper = Sweeper::default();
         self.shared.forget_unsaved();
         self.latencies.abandon_unsaved();
