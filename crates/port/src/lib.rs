@@ -32,6 +32,7 @@ mod queue;
 mod retries;
 mod scheduler;
 mod scouting;
+mod shedding;
 mod side;
 
 pub use clients::{ClientStats, Clients, Lending};
