@@ -1,4 +1,73 @@
 # One writer, and threads that read
 
 **Summary.** A busy node lends connections to *port threads*. Each reads and writes those sockets, asks the head's backups itself, and answers plain reads from the log between the serving thread's turns. All else still runs on the serving thread, with the same code.
-The rule is [`side-ports-only-read`](../docs/rules.md#side-ports-only-read).
+The rule is [`side-ports-only-read`](../docs/rules.md#side-ports-only-read). @SUMMARY@
+
+## The problem
+
+The target's busiest machine gets a million requests a second, mostly for one slot. They come unpipelined, since each proxy spreads its own over a thousand nodes. A node ran all of them on one thread, and made about 120,000.
+That thread also made a dozen system calls for each lone read, whose median was 202 µs beside Valkey's 78 ([upkeep.md](upkeep.md#a-stock-clients-read)).
+
+## The options
+
+| option | result |
+|---|---|
+| Threads that only send and receive | [Built earlier](io-threads.md). They end at what one thread can run, about 600,000 pipelined requests a second. |
+| Several nodes on a machine | In an earlier trial, four on four cores made 255,000 under an even load, and 99,000 when one node's slots had it all. It remains the answer for even loads that mostly write. |
+| **Several masters in one process** | Not built, since that trial is its upper bound for the load that matters. A hot slot still has one thread. A machine has about 16 slots, so eight masters could not be balanced. Each needs its own head, jury, seal and will, so a machine's death would be eight recoveries. Sharing by key instead would make every tagged `MULTI` a trade. And a connection's requests would cross threads anyway, since stock clients know nothing of them. |
+| The whole node under one lock, which each thread takes to run its own sockets' requests | Not built. It needs no new rule, but every read stays serial, and the node's state moves from core to core. |
+| Ports that own their connections for life | Not built. Each would need the door, refusals, logins and TLS handshakes, and the order of closes would have to be kept between threads. |
+| **Lending calm connections** | Chosen. Whatever is unusual takes the connection back, and runs the old code. |
+
+## Decisions
+
+- **Taking back is synchronous.** A port thread locks its state for one system call at a time, so the serving thread gets a socket within microseconds, with its unsent replies and its unrun input. Handing it back by a message would have raced with replies on their way out, and a close would have been dated without its last read.
+- **The serving thread keeps each socket in its own `epoll`, for the close alone.** It looks there between taking input and running it, as before. Input that comes back with a socket counts as unread, since the node may be polled before the next look.
+- **A reply that is handed to a port thread is no sign of life.** It may not have left. And the polls vouch for a lent client only for 20 ms after its last read, since a stalled thread lets the socket fill.
+- **A port thread is a sender with [witnesses](witnesses.md).** It asks the three backups of a head that counts, compares their clocks with the notice, and needs no new argument or message. It never repeats a question. After a late round, and during a change of head, reads go to the serving thread, which has the spares.
+- **Reads run after their round,** and not beside it. That costs a few microseconds, and no reply is ever taken back.
+- **The lock is the one that [jobs](jobs.md) use.** The log is on its shelf between turns, with the notice inside it. Readers that have waited get in before the next turn, unless that takes over 5 µs. A turn held the log for 24 to 31 µs at the median, and nine reads in ten waited under 21 µs for it. So we did not build epochs.
+- **As few threads as keep up.** A thread that sleeps adds a waking to each request. So there is none below 2,000 reads of sockets a second or without spare cores, and four times as many after each saturated 10 ms.
+- **Four cores get four port threads.** With two, three and four, 256 connections made 85,000, 129,000 and 155,000 requests a second, and 1,024 made 84,000, 140,000 and 197,000, in one run each. The fourth lengthens the p99 of a saturated node by up to four fifths.
+- **The serving thread asks its own questions again.** Handing them to the replication thread only spared a thread that is now idle.
+
+## The figures
+
+@FIGURES@
+
+## Where a lone read's time goes
+
+[floor.c](data/port-threads/floor.c) does nothing but ask three others before it echoes, and all its threads wait awake. We ran it at the customer's load of 18,750 requests a second for each of four servers, and timed a port thread's stages at the same load ([the trial's code](data/port-threads/stages.patch)).
+**The host was withholding processor time,** so these single runs show only proportions.
+
+| µs | median | p99 |
+|---|---|---|
+| an echo | 28 | 89 |
+| the floor, with three sends | 82 | 224 |
+| the floor, with one `sendmmsg` | 74 | 197 |
+| one port thread | 174 | 1,397 |
+| of that: in the socket, since the thread was two thirds busy | 27 | 394 |
+| receiving | 2 | 4 |
+| the round, of which its three sends took 22 | 68 | 516 |
+| waiting for the log | 0 | 40 |
+| running | 4 | 16 |
+| sending the reply | 10 | 17 |
+
+So two round trips take nearly three echoes at best. On quiet hosts Valkey took 3.0 to 3.6 echoes at the median, and 2.2 to 2.6 at p99, where the floor took 2.2 to 2.5. **Only a server that does nothing else could match Valkey there.**
+The kernel's work is 32 of the 38 µs that a read costs its thread. A datagram takes 7 µs on loopback, where the sender also does the receiver's part. We left `sendmmsg` out, since it saves only the entries into the kernel, and one run cannot show that.
+
+With one master, the answering thread gave 83 µs against 88, which is within the noise. We kept it. At the customer's load it takes 45,000 questions a second, and the one run without it fell into the host's worst minute.
+
+## What went wrong
+
+- **Jurors answered the wrong thread.** They sent all answers of a batch to the socket that had asked last. Masters took that for loss, and gave up datagrams, so port threads answered a tenth of the reads and the median rose to 387 µs. Answers now go by the ticket, and port threads ask only from feature level 11 on.
+- **A port thread went on asking a dead witness,** because it looked at the notice only to answer. A scene of the simulator found it.
+- **The serving thread missed the closes of lent sockets.** Our event library reports one only together with input, which we no longer ask for. A test with a paused node passed all the same, since the port thread gave the socket back in time. One that stops the port thread found it.
+- **A socket that filled on its way to a port thread passed for fresh,** by that thread's last poll. An abandoned write then replaced a newer one. We found it by running 133 tests of real processes with every connection lent at once: one failed in 7 runs of 12, and in none after the fix.
+- In that run, a port thread also answered between a test's `SIGSTOP` and the stop, so that the test asked a stopped node for its `INFO`. The answer was right.
+- **We guessed that the lock would be the limit, and it is the kernel and the writer.** Of a saturated port thread's time, 77% is in the kernel and 13% in our code. A write costs the serving thread about 7 µs, since each of a thousand connections is out of the cache by its next turn. Prefetching them is in, and was not timed by itself.
+- Reading 128 sockets in a turn, and not 32, lost a tenth. A nap of 400 µs for the serving thread saved about 0.7 µs a request, on a busy machine, and is not the default.
+
+## Left out
+
+Mixed pipelines gain little, since all behind their first write goes to the serving thread. Scripts, transactions, scans and `TTL` always do. There is no model of its own, since the confirmation is that of [the witnesses' model](../testing/model/src/witnesses.rs). The simulator runs one side port for each node in a quarter of its seeds, but has its own copy of the driver's lending.

@@ -447,9 +447,10 @@ fn port_threads(text: &str) -> Result<PortThreadsFlag, String> {
     }
 }
 
-/// The serving, replication and answering threads and the disk's worker get a core each, unless there are few.
+/// The serving, replication and answering threads and the disk's worker get a core each. On a small machine
+/// that would leave cores idle (journal/port-threads.md).
 fn port_threads_for(cores: usize) -> usize {
-    (cores.saturating_sub(4).clamp(3, PORT_THREADS_MAX)).min(cores.saturating_sub(1))
+    (cores.saturating_sub(4).clamp(4, PORT_THREADS_MAX)).min(cores)
 }
 
 fn follow_coordinators(hosts: &[Host], node: &Inspector<Node>) {
