@@ -49,8 +49,6 @@ Nanoseconds, on ten times the data. The three builds ran at the same time on a b
 
 These overstate the gain of reuse for a large node, where another thread already prepared some of the pages.
 
-The counted bytes of `MULTI` rose from 989 to 1,082, and those of `MSET` from 5,229 to 5,397. Neither's entries changed, and the first counts still depended on when the cleaner ran.
-
 ## Against Valkey
 
 One pass over 59 kinds of request on a borrowed machine, with three rounds of 0.3 s each, from 49fe681a to 71fc637a. That is before the port threads and the roots' tallies.
@@ -131,4 +129,4 @@ So no one change was to blame. Collections have won it back, and the cheapest re
 ## What we got wrong
 
 - We expected leaner look-ups to give `ZADD` a factor of two. They gave a fifth of its instructions, and at first no time that we could measure: it waits for memory.
-- The benchmark at first let real processor time end a turn, so its bytes varied by a fifth under valgrind (4af76674).
+- The benchmark at first let real processor time end a turn, so its bytes varied by a fifth under valgrind (4af76674). Its first baseline therefore shows fewer bytes for `MSET` and `MULTI`. With `--time` they write the same before and after.
