@@ -342,8 +342,7 @@ impl Clients {
         }
         self.shared.waiters.bells.ring_each(|_| true);
         self.sweeper = Sweeper::default();
-        // The numbers of collections and pages that were never saved may be given out again.
-        self.shared.hints.clear();
+        self.shared.forget_unsaved();
         self.latencies.abandon_unsaved();
     }
 
