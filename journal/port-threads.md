@@ -1,7 +1,7 @@
 # One writer, and threads that read
 
 **Summary.** A busy node lends connections to *port threads*. Each reads and writes those sockets, asks the head's backups itself, and answers plain reads from the log between the serving thread's turns. All else still runs on the serving thread, with the same code.
-The rule is [`side-ports-only-read`](../docs/rules.md#side-ports-only-read). @SUMMARY@
+The rule is [`side-ports-only-read`](../docs/rules.md#side-ports-only-read).
 
 ## The problem
 
@@ -26,14 +26,14 @@ That thread also made a dozen system calls for each lone read, whose median was 
 - **A reply that is handed to a port thread is no sign of life.** It may not have left. And the polls vouch for a lent client only for 20 ms after its last read, since a stalled thread lets the socket fill.
 - **A port thread is a sender with [witnesses](witnesses.md).** It asks the three backups of a head that counts, compares their clocks with the notice, and needs no new argument or message. It never repeats a question. After a late round, and during a change of head, reads go to the serving thread, which has the spares.
 - **Reads run after their round,** and not beside it. That costs a few microseconds, and no reply is ever taken back.
-- **The lock is the one that [jobs](jobs.md) use.** The log is on its shelf between turns, with the notice inside it. Readers that have waited get in before the next turn, unless that takes over 5 µs. A turn held the log for 24 to 31 µs at the median, and nine reads in ten waited under 21 µs for it. So we did not build epochs.
+- **The lock is the one that [jobs](jobs.md) use.** The log is on its shelf between turns, with the notice inside it. Readers that have waited get in before the next turn, unless that takes over 5 µs. A turn held the log for 24 to 31 µs at the median, and nine reads in ten waited at most 21 µs for it. So we did not build epochs.
 - **As few threads as keep up.** A thread that sleeps adds a waking to each request. So there is none below 2,000 reads of sockets a second or without spare cores, and four times as many after each saturated 10 ms.
 - **Four cores get four port threads.** With two, three and four, 256 connections made 85,000, 129,000 and 155,000 requests a second, and 1,024 made 84,000, 140,000 and 197,000, in one run each. The fourth lengthens the p99 of a saturated node by up to four fifths.
 - **The serving thread asks its own questions again.** Handing them to the replication thread only spared a thread that is now idle.
 
 ## The figures
 
-@FIGURES@
+They are to follow.
 
 ## Where a lone read's time goes
 
@@ -54,7 +54,7 @@ That thread also made a dozen system calls for each lone read, whose median was 
 | sending the reply | 10 | 17 |
 
 So two round trips take nearly three echoes at best. On quiet hosts Valkey took 3.0 to 3.6 echoes at the median, and 2.2 to 2.6 at p99, where the floor took 2.2 to 2.5. **Only a server that does nothing else could match Valkey there.**
-The kernel's work is 32 of the 38 µs that a read costs its thread. A datagram takes 7 µs on loopback, where the sender also does the receiver's part. We left `sendmmsg` out, since it saves only the entries into the kernel, and one run cannot show that.
+The kernel's work is 34 of the 38 µs that a read costs its thread. A datagram takes 7 µs on loopback, where the sender also does the receiver's part. We left `sendmmsg` out, since it saves only the entries into the kernel, and one run cannot show that.
 
 With one master, the answering thread gave 83 µs against 88, which is within the noise. We kept it. At the customer's load it takes 45,000 questions a second, and the one run without it fell into the host's worst minute.
 
@@ -65,8 +65,8 @@ With one master, the answering thread gave 83 µs against 88, which is within th
 - **The serving thread missed the closes of lent sockets.** Our event library reports one only together with input, which we no longer ask for. A test with a paused node passed all the same, since the port thread gave the socket back in time. One that stops the port thread found it.
 - **A socket that filled on its way to a port thread passed for fresh,** by that thread's last poll. An abandoned write then replaced a newer one. We found it by running 133 tests of real processes with every connection lent at once: one failed in 7 runs of 12, and in none after the fix.
 - In that run, a port thread also answered between a test's `SIGSTOP` and the stop, so that the test asked a stopped node for its `INFO`. The answer was right.
-- **We guessed that the lock would be the limit, and it is the kernel and the writer.** Of a saturated port thread's time, 77% is in the kernel and 13% in our code. A write costs the serving thread about 7 µs, since each of a thousand connections is out of the cache by its next turn. Prefetching them is in, and was not timed by itself.
-- Reading 128 sockets in a turn, and not 32, lost a tenth. A nap of 400 µs for the serving thread saved about 0.7 µs a request, on a busy machine, and is not the default.
+- **We guessed that the lock would be the limit, and it is the kernel and the writer.** In a profile on a busy machine, 78% of the port threads' time was in the kernel and 13% in our code, polling included. A write costs the serving thread about 7 µs, since each of a thousand connections is out of the cache by its next turn. Prefetching them is in, and was not timed by itself.
+- Reading 128 sockets in a turn, and not 32, lost a tenth on a starved host. A nap of 400 µs for the serving thread saved about 0.7 µs a request, on a busy machine, and is not the default.
 
 ## Left out
 

@@ -145,10 +145,10 @@ pub struct Flags {
     no_watcher: bool,
     /// Give way to other processes, such as clients and coordinators, except while taking over
     /// slots. Send no pulse, and half as many beats. This is for test machines that run many nodes on each core
-    // It is off because a node without a pulse is missed after 350 ms and not 50, and because its clients wait behind
-    // any other busy process. Turn it on where nodes outnumber cores, as `local up` does. With 1,000 nodes on 32 cores,
-    // pulses alone took a tenth of the machine (journal/pulse.md), and without the lower priority, coordinators and
-    // heirs wait behind idle nodes (journal/bugs/thousand-on-one-machine.md, journal/upkeep.md).
+    // A node that is woken then pushes no client or coordinator off its core, and it sends no pulses, which among 1,000
+    // nodes on 32 cores take a tenth of the machine. It is off because a silent node is then missed after 350 ms and not
+    // 50, and because its requests wait behind any other busy process. Turn it on only where nodes far outnumber cores,
+    // as `local up` does (journal/upkeep.md, journal/pulse.md, journal/bugs/thousand-on-one-machine.md).
     #[arg(long)]
     yield_cpu: bool,
     /// While the machine is busy, let messages gather for this long before each turn. This is for test
