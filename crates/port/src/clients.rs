@@ -342,8 +342,7 @@ impl Clients {
         }
         self.shared.waiters.bells.ring_each(|_| true);
         self.sweeper = Sweeper::default();
-        // The numbers of collections and pages that were never saved may be given out again.
-        self.shared.hints.clear();
+        self.shared.forget_unsaved();
         self.latencies.abandon_unsaved();
     }
 
@@ -362,6 +361,7 @@ impl Clients {
 
     fn release_saved(&mut self, host: &mut dyn Host) {
         let log = host.log();
+        self.connections.prefetch_saved(log);
         while let Some((seq, client)) = self.connections.first_gated()
             && log.is_saved(seq)
         {
