@@ -32,6 +32,9 @@ There were three lines, and in each everybody waited for longer than 0.5 s.
 
 **The price** is an exception to the promise that an abandoned write runs unless it is contested. It needs a client that has waited for its reply, and so knows that the outcome is open.
 
+**The rig hid a flaw.** On Linux, unread data takes the date of the close behind it, so no client in the hall seemed to have waited, and a crowd of unconfined scripts never recovered.
+`TCP_INFO` tells the times of the last data and of the last acknowledgement apart, also after a pause of the proxy. That crowd now recovers in 2 s.
+
 **A wrong guess.** We expected waiters that were woken again and again. A count showed under 100,000 waits for as many connections. The time went to the kernel, and a fifth to `malloc`.
 
 ## A crowd that leaves

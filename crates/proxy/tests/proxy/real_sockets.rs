@@ -222,3 +222,23 @@ fn only_tcp_dates_input_and_it_does_so_by_its_arrival() {
         }
     });
 }
+
+#[test]
+fn a_close_behind_unread_input_shows_how_long_the_client_has_stayed() {
+    for stay in [0, 200].map(Duration::from_millis) {
+        on_both(&[TCP], async |wire| {
+            // Its silence before the input does not count.
+            wire.sleep(Duration::from_millis(200));
+            let began = wire.now();
+            wire.send(b"PING\r\n");
+            wire.sleep(stay);
+            wire.client = None;
+            wire.shows(HungUp, false);
+            let (shown, ticks) = (wire.socket.stay(), Duration::from_millis(20));
+            assert!(began + shown <= wire.now() + ticks, "{shown:?}");
+            // gVisor does not tell.
+            let has_dates = wire.socket.last_arrival(began, wire.now()).is_some();
+            assert!(shown + ticks >= stay || !has_dates, "{shown:?}");
+        });
+    }
+}
