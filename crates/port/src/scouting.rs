@@ -30,8 +30,8 @@ pub fn keep_place(
     } = connection;
     let client = session.origin.client;
     let is_stuck_elsewhere = match cause {
-        // A proxy keeps its clients' order itself, so its long request holds only the keys that it uses.
-        Some(Cause::OwnJob) => session.is_ordered,
+        // A proxy keeps its clients' order itself, so its long request or its trade holds only the keys that it uses.
+        Some(Cause::OwnJob | Cause::Trading | Cause::Riding) if session.is_ordered => true,
         Some(Cause::Trading | Cause::Riding | Cause::Late) => shared.departed.has_lapsed(client),
         _ => false,
     };

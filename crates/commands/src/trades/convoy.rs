@@ -151,7 +151,7 @@ pub(super) fn may_ride(
         && id.is_none_or(|it| !it.is_settling)
         && timed.steady_seen().is_some()
         && timed.stamp.follows.is_none()
-        && !request.session.has_hung_up
+        && (request.session.is_ordered || !request.session.has_hung_up)
         && request.session.front.job.is_none()
         && !matches!(request.host.writes(), Writes::Refused(_))
 }
@@ -330,7 +330,9 @@ impl Convoy {
                 _ if rider.has_gone() => continue,
                 _ if !is_served => Exit::Again,
                 // Others' writes wait for it, and those may be in this convoy (rule: no-late-writes).
-                Some(client) if shared.departed.has(client) => Exit::Alone,
+                Some(client) if shared.departed.has(client) && !rider.caller.is_ordered => {
+                    Exit::Alone
+                }
                 _ if rider.since + HOLD_MAX <= now => Exit::Refused(WAITED_IN_VAIN.into()),
                 _ => {
                     riders.push(rider);
