@@ -34,6 +34,8 @@ pub struct Course {
     pub(super) has_been_sent: bool,
     /// It has waited for the write of a client that has hung up.
     pub(super) has_queued: bool,
+    /// Until its next attempt, it does not wait for those whose closes have this number or a later one.
+    pub(super) line_ends: u64,
     /// It has failed, and counts among the requests that wait.
     pub(super) is_waiting: bool,
     /// Where the next attempt goes, unless the slot's owner is no longer this one. A redirection never
@@ -60,6 +62,7 @@ impl Course {
             stamping: Stamping::of(origin.client.map(|it| it.dates).unwrap_or_default()),
             has_been_sent: false,
             has_queued: false,
+            line_ends: u64::MAX,
             is_waiting: false,
             redirected: None,
             attempt_began: origin.arrived,

@@ -8,6 +8,9 @@
 //! Clients that each write and close would then go at one round trip each. So a write may follow those that
 //! are ahead on its link, and the node refuses it if it has refused one of them.
 //!
+//! A request across slots can follow none. So it waits only for those that had hung up when it joined the line, and all
+//! that were under way together go together again. Otherwise a hot key's line would grow with each timeout in it.
+//!
 //! Where the keys are not known, later writes stop waiting after a while, and only their dates protect them. So those
 //! are put after every sign of life of the clients that they pass, whatever the clocks have done.
 //!
@@ -86,6 +89,8 @@ struct Woken {
 /// A write that later ones wait for.
 struct Listed {
     client: u64,
+    /// The first part of the number of its client's close.
+    closed: u64,
     progress: Mutex<Progress>,
 }
 
@@ -160,18 +165,22 @@ impl List {
     /// The client's own thread is to list its real writes, under the [number](Close::number) of the result.
     pub fn note_close(self: &Arc<List>, client: u64) -> Close {
         let number = (self.next_number().0, u32::MAX - 1);
-        Close(self.add(client, None, Keys::any(), number))
+        Close(self.add((client, number.0), None, Keys::any(), number))
     }
 
     fn add(
         self: &Arc<List>,
-        client: u64,
+        (client, closed): (u64, u64),
         slot: Option<Slot>,
         mut keys: Keys,
         number: Number,
     ) -> Listing {
         let progress = Mutex::default();
-        let listed = Arc::new(Listed { client, progress });
+        let listed = Arc::new(Listed {
+            client,
+            closed,
+            progress,
+        });
         keys.0.retain(|it| slot.is_none() || *it != ANY_KEY);
         let mut writes = lock(&self.writes);
         writes.extend((keys.0.iter()).map(|&key| ((slot, key, number), listed.clone())));
@@ -232,7 +241,7 @@ impl Order {
     #[inline]
     pub(super) fn admit(
         self: &Rc<Order>,
-        (client, before): (u64, Number),
+        (client, before, closed_before): (u64, Number, u64),
         slot: Option<Slot>,
         keys: &Keys,
         link: Option<&Rc<LinkClock>>,
@@ -243,7 +252,9 @@ impl Order {
         let (listed, link) = (lock(&self.list.writes), link.map(address_of));
         let at_key = |mut first: Time, (slot, key): (Option<Slot>, u32)| {
             let writes = listed.range((slot, key, (0, 0))..(slot, key, before));
-            let others = writes.map(|it| it.1).filter(|it| it.client != client);
+            let others = writes
+                .map(|it| it.1)
+                .filter(|it| it.client != client && it.closed < closed_before);
             for (count, other) in others.rev().enumerate() {
                 match lock(&other.progress).way {
                     Some((way, sent)) if Some(way) == link && count < FOLLOWED_MAX => {
@@ -359,7 +370,12 @@ impl Claim {
 
     /// It must not be listed yet.
     pub fn list(&mut self, order: &Order, slot: Option<Slot>, client: u64) {
-        let listing = (order.list).add(client, slot, self.keys.clone(), self.number);
+        self.list_as_of(order, slot, (client, self.number.0));
+    }
+
+    /// The same for one that had arrived before its client's close, which has this number.
+    pub fn list_as_of(&mut self, order: &Order, slot: Option<Slot>, closed: (u64, u64)) {
+        let listing = (order.list).add(closed, slot, self.keys.clone(), self.number);
         self.listing = Some(Box::new((listing, Cell::default())));
     }
 

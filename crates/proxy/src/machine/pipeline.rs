@@ -244,7 +244,7 @@ impl<H: Host> Pipeline<H> {
 
     /// Another client's write that this one must wait for. Without a slot, it may change any key at all.
     pub fn obstacle_of(&self, ask: Ask, slot: Option<Slot>, keys: &Keys) -> Option<Obstacle> {
-        self.admit(ask, slot, keys, None).err()
+        self.admit((ask, u64::MAX), slot, keys, None).err()
     }
 
     /// For a command on one slot that can be part of a transaction. A read has no keys to change.
@@ -367,6 +367,12 @@ impl<H: Host> Pipeline<H> {
             }
             _ => self.clear_claims(course, &[Claim::new(number, Keys::any())], link),
         };
+        course.line_ends = match cleared {
+            Ok(Clearance::Behind(_)) if course.is_across => {
+                (course.line_ends).min(self.order.next_number().0)
+            }
+            _ => u64::MAX,
+        };
         self.tidy();
         cleared
     }
@@ -374,7 +380,10 @@ impl<H: Host> Pipeline<H> {
     fn obstacle_across(&self, course: &Course) -> Option<Obstacle> {
         let ask = course.origin.client.filter(|_| course.is_across)?;
         claims_of(&self.lines.borrow(), ask)
-            .find_map(|(slot, it)| self.obstacle_of(ask, Some(slot), &it.keys))
+            .find_map(|(slot, it)| {
+                self.admit((ask, course.line_ends), Some(slot), &it.keys, None)
+                    .err()
+            })
             .inspect(|_| self.is_in_line.set(true))
     }
 
@@ -464,7 +473,7 @@ impl<H: Host> Pipeline<H> {
         }
         let (mut follows, way) = (Time::NEVER, Some(clock));
         for claim in claims {
-            match self.admit(ask, Some(course.slot), &claim.keys, way) {
+            match self.admit((ask, course.line_ends), Some(course.slot), &claim.keys, way) {
                 Ok(first) => follows = follows.min(first),
                 Err(earlier) => {
                     Mark::ProxyHeldWriteInOrder.hit();
@@ -515,12 +524,13 @@ impl<H: Host> Pipeline<H> {
     #[inline]
     fn admit(
         &self,
-        ask: Ask,
+        (ask, line_ends): (Ask, u64),
         slot: Option<Slot>,
         keys: &Keys,
         link: Option<&Rc<LinkClock>>,
     ) -> Result<Time, Obstacle> {
-        self.order.admit((self.id, ask.number), slot, keys, link)
+        self.order
+            .admit((self.id, ask.number, line_ends), slot, keys, link)
     }
 
     fn claim(&self, ask: Ask, slot: Slot, keys: Keys) -> Claim {
@@ -553,7 +563,8 @@ impl<H: Host> Pipeline<H> {
             self.host.note_unknown(self.id);
         }
         for (&slot, line) in self.lines.borrow_mut().iter_mut() {
-            (line.claims()).for_each(|claim| claim.list(&self.order, Some(slot), self.id));
+            let closed = (self.id, self.next_number.get().0);
+            (line.claims()).for_each(|claim| claim.list_as_of(&self.order, Some(slot), closed));
             if let Turn::Batch(batch, wait) = &line.turn {
                 let target = wait.target.as_ref().filter(|_| wait.is_sent);
                 let way = target.map(|it| it.1.clock()).zip(batch.course.sent_ahead());
@@ -653,7 +664,7 @@ impl<H: Host> Pipeline<H> {
                 batch.claims.push(claim);
                 // The batch waits only for what arrived before its first write.
                 let is_free = |ask, claim: &Claim| {
-                    owner.is_some() && self.admit(ask, Some(slot), &claim.keys, None).is_ok()
+                    owner.is_some() && self.obstacle_of(ask, Some(slot), &claim.keys).is_none()
                 };
                 while let Some(Work::Write(next, claim)) = line.waiting.pop_front_if(|work| {
                     matches!(work, Work::Write(next, claim)
