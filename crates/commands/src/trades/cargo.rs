@@ -53,6 +53,7 @@ pub(super) struct Cargo {
     /// For each slot that has lent, the ids that are left for new collections.
     new_ids: Arc<BTreeMap<Slot, Range<u64>>>,
     first_run_at: Option<Time>,
+    pub prepared_at: Option<Time>,
     /// Its record has had to wait since then, and is not tried again before that.
     held: Option<(Time, Time)>,
 }
@@ -76,6 +77,7 @@ impl Cargo {
             filled: BTreeMap::new(),
             new_ids: Arc::default(),
             first_run_at: None,
+            prepared_at: None,
             held: None,
         }
     }
@@ -147,6 +149,7 @@ impl Cargo {
         }
         // Its runs have gone by this node's time, so a pause must show before its record (rule: clocks-are-outvoted).
         session.freshness.note_input((1, 1), context.host);
+        self.prepared_at = Some(now);
         self.prepare(attempt, context);
         None
     }

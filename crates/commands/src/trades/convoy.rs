@@ -10,7 +10,7 @@
 use super::attempt::{Attempt, Phase, Terms};
 use super::cargo::Cargo;
 use super::order::Needs;
-use super::{PATIENCE, TIME_FOR_EACH, TURN_WORK, Trades};
+use super::{PATIENCE, PATIENCE_MAX, TIME_FOR_EACH, TURN_WORK, Trades};
 use crate::arguments::Args;
 use crate::host::{Access, Writes};
 use crate::jobs::Words;
@@ -27,6 +27,7 @@ use scatterback_protocol::{FeatureLevel, LogId, Seq, Slot, Time};
 use scatterback_spec::Role;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Mutex, MutexGuard};
+use std::time::Duration;
 
 /// A dead home blocks the keys of so many, and one that fails has so many run again.
 const RIDERS_MAX: usize = 256;
@@ -70,6 +71,8 @@ struct Stop {
     waiting: BTreeMap<(Time, TradeId), Rider>,
     /// The record of the last convoy. Its keys come free once that is saved.
     last_record: (LogId, Seq),
+    /// By how long that one's votes took. On slow disks, a line stands still for as long with nothing amiss.
+    patience: Duration,
 }
 
 pub(super) struct Rider {
@@ -280,10 +283,11 @@ fn board(home: Slot, context: &mut Context) {
         keys += rider.attempt.terms.needs.keys;
         riders.extend((!rider.has_gone()).then_some(rider));
     }
+    let mut terms = Terms::default();
+    terms.patience = stop.patience.clamp(terms.patience, PATIENCE_MAX);
     if !stop.waiting.is_empty() {
         stops.insert(home, stop);
     }
-    let terms = Terms::default();
     Convoy::form(riders, terms, None, context);
 }
 
@@ -393,6 +397,7 @@ impl Convoy {
             if let Some(record) = went_on {
                 let stop = trades.convoys.stops.entry(self.cargo.home).or_default();
                 (stop.last_record, trades.convoys.has_news) = ((attempt.id.log, record), true);
+                stop.patience = 4 * (now - self.cargo.prepared_at.unwrap_or(now));
                 return attempt.end(trades);
             } else if attempt.progress.failure.is_some() {
                 return self.form_again(attempt, context);

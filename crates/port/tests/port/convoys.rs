@@ -233,6 +233,31 @@ fn a_connection_ends_in_silence_if_the_log_dies_with_its_riders_verdict() {
     assert!((FIRST..FIRST + 200).all(|it| rig.clients.is_finished(ClientId(it))));
 }
 
+/// Each record is saved 40 ms after it was appended, and the clients come back one after another.
+#[test]
+fn convoys_stay_large_on_slow_disks() {
+    let (rig, mut unsaved) = (&mut Rig::new(), std::collections::VecDeque::new());
+    let mut idle = std::collections::VecDeque::from_iter(FIRST..FIRST + 100);
+    idle.iter().for_each(|&it| rig.clients.open(ClientId(it)));
+    ask(rig, 0, "SET b 0");
+    rig.send(0, &format!("ACROSS 9 {PAY}"));
+    for _ in 0..5000 {
+        let request = format!("ACROSS 0 JOINING {PAY}");
+        idle.pop_front().inspect(|&it| rig.send(it, &request));
+        rig.wait_ms(1);
+        unsaved.push_back(rig.host.log.take_appended(usize::MAX).map(|it| it.last_seq));
+        if unsaved.len() > 40 {
+            unsaved
+                .pop_front()
+                .flatten()
+                .inspect(|&it| rig.host.log.mark_saved(it));
+        }
+        idle.extend((FIRST..FIRST + 100).filter(|&it| !rig.read(it).is_empty()));
+    }
+    let counts = rig.clients.stats().trade_counts;
+    assert!(counts.finished > 1500 && counts.repeated < 20, "{counts:?}");
+}
+
 /// The work for each does not grow with the crowd.
 #[test]
 fn a_crowd_of_thousands_pays_into_one_key_in_a_few_convoys() {

@@ -358,6 +358,40 @@ fn a_trade_whose_every_key_is_late_has_no_effect() {
     );
 }
 
+/// Each would otherwise wait for the one before, and so would all later ones.
+#[test]
+fn trades_that_were_given_up_together_are_sent_again_together() {
+    let is_over = std::sync::Arc::new(std::sync::atomic::AtomicBool::new(false));
+    let seen = is_over.clone();
+    let rig = crate::rig::Rig::real(
+        |_| {},
+        move |it| {
+            let is_first = it.command.contains("first");
+            match seen.load(std::sync::atomic::Ordering::SeqCst) {
+                false if is_first => Some("-TRYAGAIN later".into()),
+                _ if it.command.contains("second") => crate::rig::stay_silent(),
+                _ => None,
+            }
+        },
+    );
+    let pause = || crate::rig::sleep(std::time::Duration::from_millis(150));
+    let [mut first, mut second, mut third] = [(); 3].map(|()| rig.connect());
+    first.ask("MSET k first a 1", 0);
+    pause();
+    drop(first);
+    pause();
+    second.ask("MSET k second a 2", 0);
+    third.ask("MSET k third a 3", 0);
+    pause();
+    drop(second);
+    pause();
+    assert!(rig.seen("second").is_empty() && rig.seen("third").is_empty());
+    is_over.store(true, std::sync::atomic::Ordering::SeqCst);
+    let before = std::time::Instant::now();
+    assert_eq!(third.read(1), "+OK");
+    assert!(before.elapsed().as_secs() < 5 && rig.seen("second").len() <= 1);
+}
+
 #[test]
 fn a_departed_clients_trade_holds_up_only_the_keys_that_it_writes() {
     let node = Node::new(Fault::Refuses);
