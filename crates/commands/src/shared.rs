@@ -102,6 +102,8 @@ pub struct Census {
     /// Those that side ports have answered.
     pub side_requests: u64,
     pub writes_left_out: u64,
+    /// Those that were dropped in an overload, since their clients had given up.
+    pub requests_shed: u64,
     pub buffer_bytes: usize,
     /// When a write was last refused for lack of memory.
     pub last_out_of_memory: Option<Time>,
@@ -142,6 +144,13 @@ impl Shared {
         self.pubsub.drop_unsaved_from(saved.next());
         self.trades.drop_unsaved(saved);
         self.new_keys.lose_track();
+    }
+
+    /// The log has undone its unsaved records, for that reason or because its master was declared dead.
+    pub fn forget_unsaved(&mut self) {
+        // The numbers of collections and pages that were never saved may be given out again.
+        self.hints.clear();
+        self.written.forget_unsaved();
     }
 
     /// To be called before requests are run, with the map if this node may serve by one.
