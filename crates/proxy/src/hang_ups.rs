@@ -6,7 +6,7 @@ use crate::cluster::Cluster;
 use crate::door::Porter;
 use crate::kernel::Kernel;
 use crate::machine::{Ask, Close, Routes};
-use crate::pipeline::Pipeline;
+use crate::pipeline::{Pipeline, SHOWS_A_WAIT};
 use foldhash::HashMap;
 use scatterback_protocol::Time;
 use scatterback_protocol::stamp::GRACE;
@@ -106,13 +106,12 @@ impl HangUps {
             pipeline.host.has_hung_up.set();
             pipeline.host.output.note_hang_up();
             pipeline.look();
-            let (gates, output) = (&pipeline.host.cluster.gates, &pipeline.host.output);
-            if pipeline.has_timed_out(None) && !output.is_all_answered() {
-                gates.note_given_up();
-                // If all who give up in such a line joined it, it would never end.
-                if pipeline.is_in_line.get() && gates.is_overloaded(output.pass.borrow().as_ref()) {
-                    dismiss_if_given_up(&pipeline);
-                }
+            let seat = &pipeline.host;
+            let has_stayed = || seat.socket().is_some_and(|it| it.stay() >= SHOWS_A_WAIT);
+            (seat.has_waited_unseen).set(!pipeline.has_timed_out(None) && has_stayed());
+            if has_given_up(&pipeline) && !seat.output.is_all_answered() {
+                seat.cluster.gates.note_given_up();
+                dismiss_from_line(&pipeline);
             }
         }
         drop(close);
@@ -207,16 +206,33 @@ fn keep_from_harm(pipeline: &Rc<Pipeline>, departed_bytes: usize) {
     if stalls > STALLS_MAX {
         pipeline.step_aside(seat.held_at.get());
     }
+    // After a pause, their line forms before anything shows the overload.
+    if stalls > 1 && seat.has_waited_unseen.get() {
+        dismiss_from_line(pipeline);
+    }
     // In a long outage, clients that time out would take every seat.
     if stalls > 1 && client.are_departed_too_many(departed_bytes) {
         dismiss_if_given_up(pipeline);
     }
 }
 
+/// If all who give up behind the writes of closed clients joined their line, it would never end.
+fn dismiss_from_line(pipeline: &Rc<Pipeline>) {
+    let (gates, pass) = (&pipeline.host.cluster.gates, &pipeline.host.output.pass);
+    if pipeline.is_in_line.get() && gates.is_overloaded(pass.borrow().as_ref()) {
+        dismiss_if_given_up(pipeline);
+    }
+}
+
+fn has_given_up(pipeline: &Pipeline) -> bool {
+    pipeline.has_timed_out(None)
+        || pipeline.host.has_waited_unseen.get() && pipeline.may_have_closed()
+}
+
 /// (rule: overload-drops-the-given-up)
 pub fn dismiss_if_given_up(pipeline: &Rc<Pipeline>) {
     let (seat, client) = (&pipeline.host, pipeline.host.output.client());
-    if pipeline.has_timed_out(None) && seat.output.is_awaited() {
+    if has_given_up(pipeline) && seat.output.is_awaited() {
         (seat.cluster.counters().shed).add(u64::from(!client.is_dismissed.is_set()));
         client.is_dismissed.set();
         client.ending.set();

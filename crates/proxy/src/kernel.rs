@@ -76,7 +76,7 @@ pub trait Socket: Send + Sync {
     fn unacknowledged_bytes(&self) -> usize;
     /// How long a connection that was just accepted has waited for that.
     fn age(&self) -> Duration;
-    /// How long a client that has been sent nothing is known to have stayed after its last byte. The dates below
+    /// How long a client that has just hung up is known to have stayed after its last byte. The dates below
     /// cannot show that, since Linux gives unread data the date of the close behind it.
     fn stay(&self) -> Duration;
     /// When the last byte that was read arrived, which was between these times. None if the kernel does not tell.

@@ -344,6 +344,10 @@ impl<H: Host> Pipeline<H> {
         self.visit.may_have_closed() && self.visit.has_waited(ask.map(|it| it.dates))
     }
 
+    pub fn may_have_closed(&self) -> bool {
+        self.visit.may_have_closed()
+    }
+
     pub fn has_left_at_once(&self, ask: Ask) -> bool {
         self.visit.has_left_at_once(ask.dates)
     }
