@@ -7,6 +7,7 @@
 use crate::cluster::Cluster;
 use crate::commands::plan::Slots;
 use crate::hang_ups::dismiss_if_given_up;
+use crate::lock;
 use crate::map::Node;
 use crate::pipeline::{Pipeline, SHOWS_A_WAIT};
 use crate::session::DISMISSED;
@@ -16,6 +17,7 @@ use scatterback_spec::Command as Entry;
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::rc::Rc;
+use std::sync::Mutex;
 use std::time::Duration;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
@@ -38,6 +40,10 @@ pub struct Gates {
     wary_periods: Cell<u32>,
 }
 
+/// When any thread has last counted an answer. A line of writes may be moving on one of them alone.
+#[derive(Default)]
+pub struct Answers(Mutex<HashMap<Destination, Instant>>);
+
 type Destination = (Option<Node>, Traffic);
 
 /// Each waits for other things at a master.
@@ -55,13 +61,18 @@ struct Gate {
     answered: Cell<[usize; 2]>,
     /// In how many periods it will count as silent.
     lively_periods: Cell<u32>,
+    silent_periods: Cell<u32>,
     /// The oldest first.
     waiting: RefCell<VecDeque<(Instant, oneshot::Sender<Pass>)>>,
     inside: Cell<usize>,
 }
 
 /// A client has it until all its requests are answered.
-pub struct Pass(Rc<Gate>);
+pub struct Pass {
+    gate: Rc<Gate>,
+    /// The gate's, when it was given.
+    silent_periods: u32,
+}
 
 /// None for a command that goes to no master of its own, or may block.
 #[inline]
@@ -118,13 +129,13 @@ impl Gates {
         self.given_up.update(|it| it + 1);
     }
 
-    /// Whether clients are giving up, although the master of this pass is in no outage.
+    /// Whether clients are giving up, although the master has been in no outage since this pass was given.
     pub fn is_overloaded(&self, pass: Option<&Pass>) -> bool {
-        self.wary_periods.get() > 0 && pass.is_some_and(|it| it.0.lively_periods.get() > 0)
+        self.wary_periods.get() > 0 && pass.is_some_and(Pass::has_met_no_outage)
     }
 
     /// It is to be called every few milliseconds while the thread has clients.
-    pub fn tick(&self, now: Instant) {
+    pub fn tick(&self, now: Instant, answers: &Answers) {
         if self.period_began.get().is_some_and(|it| now < it + PERIOD) {
             return;
         }
@@ -133,13 +144,29 @@ impl Gates {
             GIVEN_UP_MIN.. => WARY_PERIODS,
             _ => it.saturating_sub(1),
         });
-        self.all.borrow_mut().retain(|_, gate| {
+        self.all.borrow_mut().retain(|to, gate| {
+            if answers.share(*to, gate.answered.get()[0] > 0, now) {
+                gate.lively_periods.update(|it| it.max(SILENT_PERIODS - 2));
+            }
             (gate.waiting.borrow_mut()).retain(|it| !it.1.is_closed());
             gate.let_in(self.wary_periods.get() == 0);
             gate.answered.update(|[last, _]| [0, last]);
             gate.lively_periods.update(|it| it.saturating_sub(1));
+            let is_silent = gate.lively_periods.get() == 0;
+            gate.silent_periods
+                .update(|it| it.wrapping_add(is_silent.into()));
             gate.inside.get() > 0 || gate.lively_periods.get() > 0
         });
+    }
+}
+
+impl Answers {
+    /// Returns whether there has been one lately.
+    fn share(&self, from: Destination, has_new: bool, now: Instant) -> bool {
+        let mut all = lock(&self.0);
+        all.retain(|_, at| now < *at + 2 * PERIOD);
+        all.extend(has_new.then_some((from, now)));
+        all.contains_key(&from)
     }
 }
 
@@ -151,7 +178,10 @@ impl Gate {
 
     fn pass(self: &Rc<Gate>) -> Pass {
         self.inside.update(|it| it + 1);
-        Pass(self.clone())
+        Pass {
+            gate: self.clone(),
+            silent_periods: self.silent_periods.get(),
+        }
     }
 
     fn let_in(self: &Rc<Gate>, all: bool) {
@@ -169,15 +199,19 @@ impl Gate {
 }
 
 impl Pass {
+    fn has_met_no_outage(&self) -> bool {
+        self.gate.lively_periods.get() > 0 && self.gate.silent_periods.get() == self.silent_periods
+    }
+
     pub fn note_answer(self) {
-        self.0.answered.update(|[this, last]| [this + 1, last]);
-        self.0.lively_periods.set(SILENT_PERIODS);
+        self.gate.answered.update(|[this, last]| [this + 1, last]);
+        self.gate.lively_periods.set(SILENT_PERIODS);
     }
 }
 
 impl Drop for Pass {
     fn drop(&mut self) {
-        let gate = &self.0;
+        let gate = &self.gate;
         gate.inside.update(|it| it - 1);
         gate.let_in(false);
     }

@@ -107,8 +107,7 @@ impl HangUps {
             pipeline.host.output.note_hang_up();
             pipeline.look();
             let seat = &pipeline.host;
-            let has_stayed = || seat.socket().is_some_and(|it| it.stay() >= SHOWS_A_WAIT);
-            (seat.has_waited_unseen).set(!pipeline.has_timed_out(None) && has_stayed());
+            (seat.has_stayed).set(seat.socket().is_some_and(|it| it.stay() >= SHOWS_A_WAIT));
             if has_given_up(&pipeline) && !seat.output.is_all_answered() {
                 seat.cluster.gates.note_given_up();
                 dismiss_from_line(&pipeline);
@@ -165,7 +164,7 @@ pub async fn follow(cluster: &Rc<Cluster>) {
                 shared.hang_ups.clients.await_any().await;
             }
             shared.hang_ups.poll().await;
-            shared.gates.tick(Instant::now());
+            shared.gates.tick(Instant::now(), &shared.common.answers);
             sleep(GRACE / POLLS_PER_GRACE - TIMER_TICK).await;
         }
     });
@@ -206,8 +205,8 @@ fn keep_from_harm(pipeline: &Rc<Pipeline>, departed_bytes: usize) {
     if stalls > STALLS_MAX {
         pipeline.step_aside(seat.held_at.get());
     }
-    // After a pause, their line forms before anything shows the overload.
-    if stalls > 1 && seat.has_waited_unseen.get() {
+    // Their line forms before anything shows the overload.
+    if stalls > 1 {
         dismiss_from_line(pipeline);
     }
     // In a long outage, clients that time out would take every seat.
@@ -225,8 +224,7 @@ fn dismiss_from_line(pipeline: &Rc<Pipeline>) {
 }
 
 fn has_given_up(pipeline: &Pipeline) -> bool {
-    pipeline.has_timed_out(None)
-        || pipeline.host.has_waited_unseen.get() && pipeline.may_have_closed()
+    pipeline.has_timed_out(None) || pipeline.host.has_stayed.get() && pipeline.may_have_closed()
 }
 
 /// (rule: overload-drops-the-given-up)

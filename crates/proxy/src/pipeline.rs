@@ -47,8 +47,8 @@ pub struct Seat {
     pub socket: RefCell<Option<Arc<dyn kernel::Socket>>>,
     pub is_tcp: bool,
     pub has_hung_up: Latch,
-    /// Only the kernel has seen it wait before that, as in a pause of the proxy.
-    pub has_waited_unseen: Cell<bool>,
+    /// The kernel has seen it wait before that, which a paused proxy cannot.
+    pub has_stayed: Cell<bool>,
     /// A close may be stuck behind its unread input.
     pub must_read_on: Notify,
     /// How far that has been read.
@@ -87,7 +87,7 @@ impl Seat {
             socket: RefCell::new(Some(socket)),
             is_tcp: client.guest.is_tcp,
             has_hung_up: Latch::default(),
-            has_waited_unseen: Cell::new(false),
+            has_stayed: Cell::new(false),
             must_read_on: Notify::new(),
             search: Cell::new(Search::GoesOn),
             held_at: Cell::new(None),

@@ -7,6 +7,7 @@ use crate::clients::Memory;
 use crate::commands::info::Sums;
 use crate::commands::scripts::Scripts;
 use crate::door::Door;
+use crate::gates::Answers;
 use crate::machine::{DoorClock, List};
 use crate::map::Map;
 use crate::outages::Outages;
@@ -34,6 +35,7 @@ pub struct Common {
     pub(crate) counters: Vec<Counters>,
 
     pub(crate) door: Door,
+    pub(crate) answers: Answers,
     pub(crate) seats: Seats,
     pub(crate) memory: Memory,
     pub(crate) list: Arc<List>,
@@ -81,6 +83,7 @@ impl Common {
             mail: Mail(Vec::from_iter((0..threads).map(|_| Mailbox::default()))),
             counters: Vec::from_iter((0..threads).map(|_| Counters::default())),
             door: Door::default(),
+            answers: Answers::default(),
             seats: Seats::new(config.clients_max, threads),
             memory: Memory::default(),
             list: Arc::default(),

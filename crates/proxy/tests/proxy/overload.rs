@@ -132,3 +132,26 @@ fn an_overloaded_master_works_for_clients_that_still_wait() {
     assert!(answered >= 400 && run < 2000, "{answered} {run}");
     assert_eq!(crowd_at_a_slow_master(false).1, 3000);
 }
+
+/// Their line forms before any overload shows, and would take seconds.
+#[test]
+fn after_a_pause_a_slow_line_keeps_only_those_who_have_closed_at_once() {
+    SETTING.set(Setting::Threads);
+    let rig = Rig::real(
+        |it| it.timeout = MS * 60_000,
+        |it| (it.command.starts_with("INCR").then(|| sleep(25 * MS))).and(None),
+    );
+    let mut crowd = Vec::from_iter((0..200).map(|_| rig.connect()));
+    crowd.iter_mut().for_each(|it| _ = it.ask("SET n 0", 1));
+    rig.while_paused(|| {
+        let hasty = crowd.split_off(190);
+        (crowd.iter_mut()).for_each(|it| _ = it.ask("INCRBY n 1", 0));
+        sleep(200 * MS);
+        crowd.clear();
+        (hasty.into_iter()).for_each(|it| send_and_close(it, "INCRBY n 1000"));
+    });
+    assert!(await_clients(&rig, 0, 60));
+    let sum = rig.connect().ask("GET n", 1);
+    let sum: usize = sum.split(' ').nth(1).unwrap().parse().unwrap();
+    assert!((10_000..10_100).contains(&sum), "{sum}");
+}
