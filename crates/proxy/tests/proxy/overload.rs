@@ -150,6 +150,11 @@ fn after_a_pause_a_slow_line_keeps_only_those_who_have_closed_at_once() {
         crowd.clear();
         (hasty.into_iter()).for_each(|it| send_and_close(it, "INCRBY n 1000"));
     });
+    // Only clients that go on giving up show it.
+    for _ in 0..10 {
+        let _returned = Vec::from_iter((0..40).map(|_| sending(&rig, "INCRBY n 0")));
+        sleep(200 * MS);
+    }
     assert!(await_clients(&rig, 0, 60));
     let sum = rig.connect().ask("GET n", 1);
     let sum: usize = sum.split(' ').nth(1).unwrap().parse().unwrap();
