@@ -6,7 +6,7 @@
 use scatterback_format::replica::{Header, Key};
 use scatterback_probes::Mutant;
 use scatterback_protocol::segment::{Custody, Replica, ReplicaState, SegmentInfo};
-use scatterback_protocol::{LogId, SegmentId, Time};
+use scatterback_protocol::{COPIES, LogId, SegmentId, Time};
 use std::collections::BTreeMap;
 use std::ops::{Bound, Range, RangeInclusive};
 
@@ -33,7 +33,7 @@ pub struct Stored {
     lease_until: Time,
     /// If this process opened it as a head and has since found it damaged: what it had confirmed.
     confirmed: Option<SegmentInfo>,
-    /// This process failed to make it as a head, and so has confirmed nothing of it.
+    /// This process began it as a head. If it is damaged, that was before any of it was confirmed.
     was_never_held: bool,
 }
 
@@ -97,6 +97,8 @@ impl Catalog {
         header.is_replacement = (self.of_segment(key.log, key.segment))
             .any(|(_, it)| it.replica().is_some_and(Replica::may_have_been_head))
             && !Mutant::RepairForgetsHead.is_on();
+        // A head that takes no writes is confirmed even without its file.
+        let was_never_held = (header.head.as_ref()).is_some_and(|it| it.backups.len() == COPIES);
         let stored = Stored {
             header: Some(header),
             replica: None,
@@ -105,7 +107,7 @@ impl Catalog {
             wanted_at: self.stamp,
             lease_until: Time(0),
             confirmed: None,
-            was_never_held: false,
+            was_never_held,
         };
         self.files.insert(key, stored);
     }
@@ -190,6 +192,7 @@ impl Catalog {
         {
             stored.confirmed = Some(*segment);
         }
+        stored.was_never_held &= stored.replica.is_none();
         let segment = SegmentInfo {
             id: key.segment,
             ..SegmentInfo::default()
@@ -262,12 +265,6 @@ impl Catalog {
 
     pub fn get(&self, key: Key) -> Option<&Stored> {
         self.files.get(&key)
-    }
-
-    pub fn note_failed_head(&mut self, key: Key) {
-        if let Some(stored) = self.files.get_mut(&key) {
-            stored.was_never_held |= stored.replica.is_none();
-        }
     }
 
     /// Whether a file has been begun, and holds nothing of use yet.

@@ -426,7 +426,6 @@ impl Heads {
                     if let Some(Watched { head, .. }) = self.open.get(&key) {
                         head.acknowledge(cx.disk, cx.now, out);
                     }
-                    cx.catalog.note_failed_head(key);
                     damaged.push(key);
                 }
             }

@@ -498,9 +498,9 @@ pub enum ToBackup {
         segment: SegmentId,
     },
     /// From a backup that is to copy this end of a dead log. This and the next belong to feature level 11.
-    #[n(200)]
+    #[n(170)]
     FetchDigest(#[n(0)] LogId, #[n(1)] SegmentId),
-    #[n(201)]
+    #[n(171)]
     FetchedDigest {
         #[n(0)]
         log: LogId,

@@ -343,7 +343,7 @@ mod tests {
     fn a_later_builds_field_is_skipped_and_its_message_is_dropped() {
         // Each is [2, [[variant, fields]]]: a message to a backup. Variant 8 is a seal.
         let unknown_variant = frame(b"\x82\x02\x81\x82\x18\xc8\x81\x04");
-        let unknown_field = frame(b"\x82\x02\x81\x82\x08\x82\x04\x63new");
+        let unknown_field = frame(b"\x82\x02\x81\x82\x08\x83\x04\xf6\x63new");
         let items = decode(&[stream(&[]), unknown_variant, unknown_field].concat(), 1).unwrap();
         let seal = Item::Message(
             ClusterId(9),
