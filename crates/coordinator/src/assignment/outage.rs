@@ -121,8 +121,13 @@ impl Outage {
             Some((node, Earlier { log, process }))
         };
         // A node that has joined again already is judged by its dead log, which comes last.
-        let logs = state.map.up().map(|member| member.log).chain(dead_logs);
+        // Its death may not be recorded yet, and so not be among `dead_logs`.
         let owners: BTreeSet<LogId> = state.map.assignments().map(|it| it.log).collect();
+        let has_returned = |log: &LogId| {
+            state.live_log(*log).is_none() && state.map.members[&state.logs[log].node].up
+        };
+        let dead_logs = dead_logs.chain(owners.iter().copied().filter(has_returned));
+        let logs = state.map.up().map(|member| member.log).chain(dead_logs);
         let members = state.map.members.values();
         Outage {
             until,

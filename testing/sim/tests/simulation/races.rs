@@ -199,6 +199,9 @@ pub fn zombie_opens_a_head_where_it_is_not_sealed(world: &mut World) {
     world.run_for(SECOND / 2);
     let write = world.new_value(key);
     world.try_at(master, write);
+    // The slots may return to the zombie's memory, which would hide that the write was lost.
+    let heir = world.await_recovery_master(subject);
+    world.try_get_at(heir, key);
 }
 
 pub fn zombie_is_renewed_by_its_new_head_alone(world: &mut World) {
