@@ -773,6 +773,7 @@ Each file lists the changes and their verdicts. Their second and third readers a
 ## Links that drop large packets
 
 - [narrow-links.md](changed-fault-tests/narrow-links.md)
+- [short-answers.md](changed-fault-tests/short-answers.md)
 
 ## Room for what adds no data
 
