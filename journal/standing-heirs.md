@@ -83,6 +83,14 @@ The victim's longest wait misses its 100 in runs 1 and 3.
 Nine earlier runs, of add62693 and a6ebdd15, were cut off at 100 s without a verdict; a run takes 136 to 153 s. In one with a kill for the pause, a master of 7,468 segments was logged as proven 13 ms after the verdict and answering after 37.
 That run's answers were not checked, so the bar of 50 ms after a kill is **not shown**. `many-backups` was not run.
 
+**`many-segments` again, at 570f7296,** with [short answers and a later manifest](jurors-first.md#short-answers-and-a-later-manifest), and other changes. No answer was wrong. The two runs on a quiet host **pass**, and are 15 to 20 ms over `few-segments`' earlier figures, where the bar is 15.
+
+| withheld by the host | log proven, heirs answering, after the verdict | sample back | the victim's longest wait | all back | restored |
+|---|---|---|---|---|---|
+| 6.6% | 7, 21 | **127** | **235** | 485 | 3,449 |
+| 2.0% | 7, 17 | 85 | 76 | 269 | 2,799 |
+| 0.2% | 6, 17 | 87 | 77 | 225 | 2,165 |
+
 **The cost.** One pair of runs had 120,000 requests a second on 12 nodes, half of them writes, with and without briefs. It took 113.8 and 114.6 s of processor time for a million requests. The reads' p99 was 4.9 and 4.8 ms, and the writes' 15.3 and 10.4.
 The host withheld ten times as much time from the first run, so the writes' figure shows neither a cost nor its absence.
 

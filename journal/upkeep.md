@@ -1,7 +1,7 @@
 # Beats, patient questions, and a thousand nodes
 
 **Summary.** An idle master sends beats in place of renewals, questions are repeated patiently and answered without a turn, and nodes in a crowd no longer feed an overload by leaving heads.
-With 1,000 nodes on 32 cores, keys are back within 0.5 s in the best runs. **But only two runs of thirteen, on four builds, kept the promise**, and a stock client's read still takes 2.6 times as long as Valkey's.
+With 1,000 nodes on 32 cores, keys are back within 0.5 s in the best runs. **But only two runs of sixteen, on five builds, kept the promise**, and a stock client's read still takes 2.6 times as long as Valkey's.
 
 All timings are from a virtual machine of 32 EPYC cores that ran nothing else, unless they say otherwise. Its speed differs from one hour to the next, so single runs show only large effects.
 
@@ -58,8 +58,11 @@ Each row is one run of 30,000 requests a second, with a kill and then a cut. Key
 | | 2 | 25% of the run | **4,029**; **12,344** | **5,143** | 1,369 | 0; 2 | 19.8 |
 | | 3 | 31% of the run | **10,443**; **5,272** | **5,088** | 1,189 | 0; 0 | 13.3 |
 | | 4 | 22% of the run | **3,006**; **2,899** | **4,753** | 156 | 0; 1 | 17.8 |
+| 570f7296, with port threads and short answers | 1 | 17% of the run | **8,389** at worst | **4,480** | 2,295 | | |
+| | 2 | 19% of the run | **6,960** at worst | **4,596** | 1,859 | | |
+| | 3 | | the keys could not be loaded | | 1,537 | | |
 
-The last build met a starved host, and has not run on a quiet one. We do not know why two loads failed. Other changes to recoveries arrived between these builds, so no row shows one change by itself.
+The last two builds met a starved host, and have not run on a quiet one. In the last load that failed, 50 nodes had found their disks failed, which were all the same overloaded disk, and 1,409 heads were left for silent backups. Other changes to recoveries arrived between these builds, so no row shows one change by itself.
 
 - **A waking costs about 85 µs**, two thirds of it in the kernel, and a request needs seven. That hardly changed from build to build. What is left is the six datagrams of each read.
 - **The machine is nearly full before any fault,** and a host that withholds 5% tips it over. A fifth of the cores' time seemed idle, but much of that is waiting for the one disk. In two of the last runs, disks counted as failed, and a thousand heads were left because they did not count (`Uncounted`). That feedback is still there, and is the next thing to cut.
