@@ -178,14 +178,17 @@ fn a_library_outlives_a_node_the_coordinators_and_a_restart_of_everything() {
 
 #[test]
 fn a_library_outlives_random_faults() {
+    let beyond_limits = std::cell::Cell::new(0);
     play_with(setup, |world| {
         let node = world.nodes().start;
         assert!(matches!(load(world, node, 1), Reply::Bulk(_)));
         storms(world);
         // About one storm in ten meets a known limit, and has then judged it as a random seed does.
-        world.observer.known_limits_met = 0;
+        let limits_met = std::mem::take(&mut world.observer.known_limits_met);
+        beyond_limits.update(|it| it + limits_met.min(1));
         assert_everywhere(world, "f", 1);
     });
+    assert!(beyond_limits.get() <= 4);
 }
 
 fn hinder_proposals(world: &mut World, node: Id, fate: Fate, time: Duration) {
