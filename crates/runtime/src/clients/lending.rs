@@ -48,6 +48,7 @@ pub struct Ports {
     /// The connections that have asked to be taken back, and those that are to go to another thread.
     leaving: Vec<usize>,
     to_move: Vec<usize>,
+    to_hand_out: VecDeque<usize>,
 }
 
 /// A port thread, with what it is to be given at the end of this turn.
@@ -78,6 +79,7 @@ impl Ports {
             input: VecDeque::new(),
             leaving: Vec::new(),
             to_move: Vec::new(),
+            to_hand_out: VecDeque::new(),
         }
     }
 
@@ -206,22 +208,34 @@ impl Clients {
         relays > 0
     }
 
-    /// For a connection that the port has news of.
+    /// For a lent connection that the port has news of. One that is not calm comes back before any reply of the turn
+    /// leaves, so that none is served after its killer has heard of its end. Returns whether it has.
     #[inline]
-    pub(super) fn hand_out(
-        &mut self,
-        key: usize,
-        thread: usize,
-        port: &mut dyn ClientPort,
-    ) -> bool {
-        let post = &mut self.ports.as_mut().expect("it has lent one").threads[thread];
-        let lender = lender(port);
-        if lender.is_calm(ClientId(key))
-            && post.thread.ordered_bytes() + post.replies.bytes.len() < ORDERED_BYTES_MAX
-        {
-            return lender.hand_out(ClientId(key), &mut post.replies);
+    pub(super) fn plan_handout(&mut self, key: usize, port: &mut dyn ClientPort) -> bool {
+        if !lender(port).is_calm(ClientId(key)) {
+            return self.take_back(key, port);
         }
-        self.take_back(key, port)
+        (self.ports.iter_mut()).for_each(|it| it.to_hand_out.push_back(key));
+        false
+    }
+
+    /// Returns whether the node is to be polled again.
+    #[inline]
+    pub(super) fn hand_out(&mut self, port: &mut dyn ClientPort) -> bool {
+        let mut poll_again = false;
+        while let Some(ports) = &mut self.ports
+            && let Some(key) = ports.to_hand_out.pop_front()
+        {
+            let Some(thread) = self.sockets.borrower(key) else {
+                continue;
+            };
+            let post = &mut ports.threads[thread];
+            poll_again |= match post.thread.ordered_bytes() + post.replies.bytes.len() {
+                ..ORDERED_BYTES_MAX => lender(port).hand_out(ClientId(key), &mut post.replies),
+                _ => self.take_back(key, port),
+            };
+        }
+        poll_again
     }
 
     /// For a socket that has been sent all of its replies.

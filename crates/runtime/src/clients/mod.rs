@@ -270,10 +270,11 @@ impl Clients {
         let (mut bytes, mut poll_again) = (0, false);
         while let Some(ClientId(key)) = port.next_ready() {
             match self.sockets.borrower(key) {
-                Some(thread) => poll_again |= self.hand_out(key, thread, port),
+                Some(_) => poll_again |= self.plan_handout(key, port),
                 None => self.plan_write(key),
             }
         }
+        poll_again |= self.hand_out(port);
         poll_again |= self.ports.as_mut().is_some_and(Ports::flush);
         for _ in 0..self.to_write.len().min(writes_max) {
             let Some(key) = self.to_write.pop_front_if(|_| bytes < BYTES_PER_TURN_MAX) else {

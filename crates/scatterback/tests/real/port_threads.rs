@@ -279,3 +279,17 @@ fn a_newer_value_stays_if_a_close_is_stuck_behind_the_input_of_a_lent_socket() {
     });
     assert_eq!(next.ask("GET {x}k"), "new");
 }
+
+#[test]
+fn no_read_is_answered_on_a_connection_once_its_killer_has_been_told() {
+    let scene = Scene::start(false, "1");
+    let mut killer = scene.lent();
+    for _ in 0..20 {
+        let mut victim = scene.lent();
+        let id = victim.ask("CLIENT ID");
+        assert_eq!(killer.ask(&format!("CLIENT KILL ID {}", &id[1..])), ":1");
+        let read = redis::Cmd::get("{x}").get_packed_command();
+        drop(victim.socket.write_all(&read));
+        assert!(!matches!(victim.socket.read(&mut [0]), Ok(1)));
+    }
+}
