@@ -13,7 +13,7 @@ use crate::sweeper::Context;
 use crate::view::Summary;
 use crate::waits::BACKLOG_MAX;
 use scatterback_keyspace::collection::Type;
-use scatterback_log::{Kind, Write, WriteList};
+use scatterback_log::{Kind, Write, WriteList, hidden_tag};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::trade::{self, Removal};
 use scatterback_protocol::{Seq, Slot, Time};
@@ -21,8 +21,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
-/// A rider that still lacks keys or pages after so many rounds goes alone.
-const ROUNDS_MAX: u32 = 8;
+/// A rider that still lacks a key after so many rounds goes alone. A script finds only one page in each, and a few large
+/// collections have dozens on its way.
+const ROUNDS_FOR_KEYS: u32 = 8;
+const ROUNDS_FOR_PAGES: u32 = 64;
 /// So does one that writes more.
 const RIDER_WRITES_MAX: usize = 64 << 10;
 /// What the riders write may take so much, before the writes of each key are reduced to the last.
@@ -170,7 +172,7 @@ impl Cargo {
             return self.deferred.push(rider);
         }
         let exit = match self.run(&rider, attempt, work, context) {
-            Ok(Finding::Lacks(wanted, _)) if self.rounds < ROUNDS_MAX => {
+            Ok(Finding::Lacks(wanted, _)) if self.rounds < rounds_max(&wanted) => {
                 wanted
                     .keys()
                     .for_each(|&it| _ = rider.wanted.entry(it).or_default());
@@ -408,6 +410,16 @@ impl Cargo {
             }
         }
         None
+    }
+}
+
+fn rounds_max(wanted: &BTreeMap<Slot, WriteList>) -> u32 {
+    let has_key = |(&slot, keys): (&Slot, &WriteList)| {
+        keys.iter().any(|it| !it.key.starts_with(&hidden_tag(slot)))
+    };
+    match wanted.iter().any(has_key) {
+        true => ROUNDS_FOR_KEYS,
+        false => ROUNDS_FOR_PAGES,
     }
 }
 

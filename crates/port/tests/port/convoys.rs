@@ -233,6 +233,18 @@ fn a_connection_ends_in_silence_if_the_log_dies_with_its_riders_verdict() {
     assert!((FIRST..FIRST + 200).all(|it| rig.clients.is_finished(ClientId(it))));
 }
 
+#[test]
+fn scripts_that_find_their_pages_one_by_one_stay_together() {
+    let rig = &mut Rig::new();
+    let pairs = String::from_iter((0..3000).map(|it| format!(" {it} member:{it}")));
+    (0..6).for_each(|key| _ = ask(rig, 0, &format!("ZADD {key}{pairs}")));
+    let script = "for_i=1,6_do_redis.call('ZADD',KEYS[i],ARGV[1],ARGV[1])_end_return_1";
+    let orders = (0..20).map(|it| format!("CALL EVAL {script} 6 0 1 2 3 4 5 {}", it * 150));
+    assert_eq!(ride(rig, &Vec::from_iter(orders)), [":1"; 20]);
+    let counts = rig.clients.stats().trade_counts;
+    assert_eq!((counts.convoys, counts.repeated), (1, 0));
+}
+
 /// Each record is saved 40 ms after it was appended, and the clients come back one after another.
 #[test]
 fn convoys_stay_large_on_slow_disks() {
