@@ -40,3 +40,21 @@ Through the proxy, the line stands in its links, where a node cannot see who has
 
 A request is dropped only if its client is known to have waited 100 ms, 64 or more are waiting, and it waits for its turn, the backups or the cleaner. So neither a recovery nor a client that closes at once loses a write to this.
 The price is that a client which writes, sleeps and closes without reading loses that write in an overload. A turn in line costs one more comparison.
+
+## With both parts, on a quiet machine
+
+These are three runs of b3f38d79 on 32 cores, with real syncs: eight nodes, one proxy, and `--peak-seconds 1`. The host withheld 10, 29 and 2 s of processor time from them. Each cell has the median and the range.
+
+| traffic | peak, thousands a second | completed at twice that | the usual p99 is back after |
+|---|---|---|---|
+| `GET` and `SET`, through a proxy | 127 (105–136) | 90% (89–100) | 0.5 s twice, and once not within 4 s |
+| scripts | 115 (113–121) | 80% (79–81) | 0.5 s |
+| trades | 25 (23–27) | 78% (67–92) | 0.5 s (0.5–2) |
+| scripts with `--script-steps 30000` | 18 (17–18) | 99% (93–100) | 0.5 s |
+| the same with `--direct` | 17 (13–19) | 82% (73–96) | 1 s (0.5–2) |
+
+**Of the 15 measurements, 10 met both aims.** Nothing collapsed for good, and no answer was wrong. The run in which the p99 did not return was the most disturbed, and we did not keep its series.
+
+- **Trades lose most at the start of the surge.** Their rate fell to almost nothing for up to 2 s, and then stayed at about 85%. We guess that thousands are under way before the first client gives up, which is what shuts the proxy's gates. The crash hardly shows.
+- **Light scripts sit at the aim.** We did not find out why 6,000 connections get less done than the best number does.
+- On four cores that were shared with other work, heavy scripts through the proxy completed only 23 to 56%. In the run that we watched, the proxy and the clients took half of the cores during the surge.
