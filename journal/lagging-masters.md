@@ -78,3 +78,18 @@ The time that the client has waited would not do, since it may have waited in an
 Four scenarios of the audit kept all 41 promises that they check, in 3.7 million requests and 135 faults on a busy machine (seed 70311, 60c59584). They were `short-hidden-pauses`, `hidden-pauses`, `hasty-clients` and `minority-clocks`. One clean run says little about a case that came once in 62,100.
 
 Pipelines of 500 direct `SET`s took 3,650, 2,950 and 2,890 ns each at their master before these changes, and 2,680, 2,810 and 3,170 after (9d4a0b37 and 60c59584, in turn, on a very busy machine). `HSET`s took 5,540, 4,270 and 4,580, and then 4,010, 3,600 and 5,090. So the runs show no cost. The table for a new master's fields came later, and was not timed.
+
+## The sweeps
+
+Every change redraws the seeds, so a seed that passes later shows little. The fixes have scripted tests, except that of seed 3879, which was [the simulator's own fault](changed-fault-tests/lagging-masters.md).
+
+| commit | seeds | failed |
+|---|---|---|
+| e6c1d834 | 2,000 to 5,999 | 3697, 3879, 4990 and 5023. 5452 left out a write for no rival, and we did not trace it. In 2910 and 4357, a log had no proven end. |
+| shortly after 14df87cf | 0 to 1,999 | 1385. In 81, a log had no proven end, with `durability = "memory"`. |
+| 38ce6199 | 0 to 1,999 | 333 |
+| 78299007 | from 6,000, stopped early | 6808 |
+| 8f96093e | 0 to 9,999, only the stories of proxies and messages | 8189 |
+| shortly before 89bf2268 | 3,000 wide ones, likewise | none |
+
+**One case is left, by our reading.** A node's direct client counts as there for 20 ms after it has taken a reply, if its close may be stuck behind a full socket. The node's own hidden pause lengthens those. That is case A, a close that is delayed, and no test shows it.

@@ -51,3 +51,5 @@ One client of a proxy ran a script that counts and publishes on one channel, amo
 | all masters in turn, so that each message has a rival | 1,411, 796, 803 | 870, 1,014, 906 |
 
 The runs differ by more than the round trip that we expect, which is about 100 µs there.
+
+The audit's scenarios `messages` and `subscribers` kept all 31 promises that they check, in 1.7 million requests and 19 faults (seed 70312, 60c59584).
