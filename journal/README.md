@@ -138,6 +138,7 @@ master's keys waited until its whole log had been replayed.
 - [two-feeds.md](two-feeds.md): how a proxy's subscribers outlive a node, and are counted once
 - [snapshots.md](snapshots.md): reading a slot at one instant while it is written, and moving in from Redis
 - [convoys.md](convoys.md): a line for each locked key, and trades that want the same keys as one
+- [bells.md](bells.md): waking clients that are blocked across slots, in place of polling
 - [trades.md](trades.md): atomic requests across slots, and an `MGET` in one round trip
 - [following.md](following.md): following a live Redis, comparing it while it is written, and a switch in rounds
 - [instants.md](instants.md): one instant for a whole snapshot, and how its parts agree on it

@@ -46,6 +46,35 @@ Additions are late only behind an overwrite, so payments never pay for this.
 - **Each turn went through all held requests.** Those that no condition concerns now have a table of their own.
 - **The proxy and the Rust client kept 32 spare links,** so each convoy closed and opened 200. The proxy also searched all its links for each request.
 - **A trade could pass a blocked client.** If one pushed and the next deleted the list, the second got its lock before the waiter's turn. That was so for lone trades too. Within a convoy, such a removal now takes the next.
+- **Scripts on large collections fell out of their convoy.** All riders shared eight rounds to find what they lack, and each may need another page. Hot sorted sets made about 120 a second. Pages now get 64 rounds, and the same load makes 1,000 to 2,400.
+- **On slow disks, convoys shrank to single trades,** since their riders' patience was fixed. It now follows the time that the last votes took.
+- **Given-up trades formed a chain at the proxy.** Each waited for the one before, and each timeout added one. A trade now waits only for clients that had closed when it joined the line, and keeps its convoy.
+
+## Two waits beside a lock
+
+- **A short read passes a long trade** while that has not begun to close. The model's seventh flaw is a vote that is given before then. The simulator has no mutant for this.
+- **A short pipeline waits whole for a locked key.** Its writes were sent again one by one before.
+
+## Measurements
+
+`scatterback-bench payments` ran on a quiet machine of 32 cores, with real syncs, four nodes, one proxy and no link-time optimization. It checks every balance. These are the ranges of three alternating runs.
+
+| payments a second | 2cd93ac7 | the first convoys, d8ef2120 |
+|---|---|---|
+| Zipf, 256 clients | 1,746–1,968 | 12,237–14,766 |
+| One key, 1,500 clients | 80–128 | 7,746–10,240, with a p99 of 175–230 ms |
+| The same, overwriting | 142–236 | 9,542–9,864 |
+| A burst | 833–1,654, and back after 302–675 ms | 12,938–18,076, and back at once |
+| Uniform | 13,974–15,642 | 14,158–15,478 |
+| One client | 246–390 | 301–445 |
+
+**The aim was 15,000 for the first two, and these runs miss it.** They came before the fixes above, whose gain has not been measured on a quiet machine.
+
+## What is left
+
+- **Crowds that give up do not come back.** 1,200 clients with a timeout of 0.5 s sent scripts to six keys through three proxies, which paused for 2 s. Almost none got an answer in the next 14 s. That was one run on an overloaded machine, and its cause is unknown. We suspect the line behind closed clients, together with the gate's floor of eight.
+- **Up to 15 unread `ZADD`s in a run of 15 s were left out as late,** with no rival. Many fell together with a slot's move, after which a field's write gives way to any later write of its key. For the others we saw no move, and have no cause.
+- Trades that publish, are long, or have over 64 keys or 32 kB go one at a time. One connected crowd gets one master.
 
 ## Evidence
 

@@ -22,7 +22,7 @@ Locks are in memory, and any may be lost or taken by an older trade. The vote sa
 
 ## Evidence
 
-- [The model](../testing/model/src/trades.rs) has 138,802 states, and catches all six planted flaws. It has one trade, and saves each record at once.
+- [The model](../testing/model/src/trades.rs) had 138,802 states at first, and caught all six planted flaws. It has one trade, and saves each record at once.
 - In the simulator, four clients pay each other across three slots while masters are killed, stopped and cut off, and messages are lost, late or repeated. It checks sums, exactly-once counters and a read after each reply, and catches six mutants. [Random seeds](cuts.md) search for a serial order.
 - At f1fd15dd, ten runs in which players traded through two proxies under faults, with 9,000 to 17,000 acknowledged trades each, ended exact. The longest wait was 0.18 to 0.40 s.
 - BullMQ, Colyseus, Celery 5.7, Sidekiq 6.4, RQ, Dramatiq and Centrifuge 0.37 ran through a default proxy without hash tags.
@@ -101,7 +101,7 @@ Each client then made 206 to 210 trades, and no request waited over 50 ms. That 
 ## What is left
 
 - Snapshots and accepted losses are the subject of [cuts.md](cuts.md).
-- A hot key is locked for a whole trade, even at its home, so a skewed load does not grow with the nodes.
+- A hot key is locked for a whole trade, even at its home, so a skewed load does not grow with the nodes. [Convoys](convoys.md) share that lock.
 - Each trade takes a connection of its own, and so a pipeline of them is four times slower than split writes were.
 - A script is run again for each page and each undeclared key that it lacks.
 - The proxy learns that a script uses further slots only from its first run, and orders a departed client's script only by the slots that it declares.
