@@ -73,7 +73,7 @@ Additions are late only behind an overwrite, so payments never pay for this.
 ## What is left
 
 - **Crowds that give up do not come back.** 1,200 clients with a timeout of 0.5 s sent scripts to six keys through three proxies, which paused for 2 s. Almost none got an answer in the next 14 s. That was one run on an overloaded machine, and its cause is unknown. We suspect the line behind closed clients, together with the gate's floor of eight.
-- **Up to 15 unread `ZADD`s in a run of 15 s were left out as late,** with no rival. Many fell together with a slot's move, after which a field's write gives way to any later write of its key. For the others we saw no move, and have no cause.
+- **Up to 15 unread `ZADD`s in a run of 15 s were left out as late,** with no rival. After a slot's move, a field's write gives way to any later write of its key, and riders wait long enough to meet moves. Three runs with rebalancing left out 10, 9 and 1, and three without it none. A move would have to carry the fields' dates.
 - Trades that publish, are long, or have over 64 keys or 32 kB go one at a time. One connected crowd gets one master.
 
 ## Evidence
