@@ -33,11 +33,11 @@ There were three lines, and in each everybody waited for longer than 0.5 s.
 **The price** is an exception to the promise that an abandoned write runs unless it is contested. It needs a client that has waited for its reply, and so knows that the outcome is open.
 
 **The rig hid a flaw.** On Linux, unread data takes the date of the close behind it, so no client in the hall seemed to have waited, and a crowd of unconfined scripts never recovered.
-`TCP_INFO` tells the times of the last data and of the last acknowledgement apart, also after a pause of the proxy. That crowd now recovers in 2 s.
+`TCP_INFO` tells the times of the last data and of the last acknowledgement apart, also after a pause of the proxy. That crowd now recovers in 2 to 4 s.
 
 **A line across threads.** A tester's 1,200 clients on six hot keys across slots stayed down after a pause of 2 s. Their line moved 30 writes a second, on one thread at a time.
 The other threads saw no answer, took that for an outage, and let it grow. Threads now share when a master last answered, and the sweep cuts a line that formed before the overload showed.
-In two runs the answers were back 2 s after the pause. One patient request still waited 6 s.
+In three runs the answers were back within 2 s. In two of them, some patient request still waited 6 to 8 s, and we do not know why.
 
 **A wrong guess.** We expected waiters that were woken again and again. A count showed under 100,000 waits for as many connections. The time went to the kernel, and a fifth to `malloc`.
 
