@@ -786,3 +786,7 @@ Each file lists the changes and their verdicts. Their second and third readers a
 ## The proxy's memory and timeouts
 
 - [proxy-limits.md](changed-fault-tests/proxy-limits.md)
+
+## A second reading of the changes for heavy loads
+
+- [review-heavy-loads.md](changed-fault-tests/review-heavy-loads.md)

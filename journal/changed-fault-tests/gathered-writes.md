@@ -1,6 +1,6 @@
 # Tests that changed when the proxy began to batch a whole read
 
-These counted on a slot's first write going alone, which [it no longer does](../confined-scripts.md#a-whole-read). Nobody else has checked them yet.
+These counted on a slot's first write going alone, which [it no longer does](../confined-scripts.md#a-whole-read). They have had [a second reading](review-heavy-loads.md).
 
 | test | change | why |
 |---|---|---|

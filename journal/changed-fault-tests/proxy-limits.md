@@ -1,6 +1,6 @@
 # Tests that changed with the proxy's limits
 
-These changed with [the proxy's handling of overload](../shedding-at-the-proxy.md). Nobody else has checked them yet.
+These changed with [the proxy's handling of overload](../shedding-at-the-proxy.md). They have had [a second reading](review-heavy-loads.md).
 
 | test | change | why |
 |---|---|---|
