@@ -2,6 +2,7 @@
 
 **Summary.** A busy node lends connections to *port threads*. Each reads and writes those sockets, asks the head's backups itself, and answers plain reads from the log between the serving thread's turns. All else still runs on the serving thread, with the same code.
 The rule is [`side-ports-only-read`](../docs/rules.md#side-ports-only-read).
+One node now serves over twice as much on four cores, and about 600,000 requests a second for one slot on sixteen. **The aims were 300,000 and a million, and both are missed.** Valkey and Redis with I/O threads are still a fifth faster on four cores, and a stock client's read at the customer's load is still slower than Valkey's.
 
 ## The problem
 
@@ -33,7 +34,32 @@ That thread also made a dozen system calls for each lone read, whose median was 
 
 ## The figures
 
-They are to follow.
+These are three alternating runs of 49fe681a and 018c35bc, with default settings, on a virtual machine of 32 EPYC cores ([the programs](data/port-threads)). A million keys had 100 bytes each, four requests in five were `GET`s with a skew of 0.99, and none was pipelined. The clients waited awake.
+The host withheld 0.6, 12 and 0.3 s from the old build's runs, and 17, 6 and 1.3 s from the new one's.
+
+| | before | now | Valkey 9.1 with 4 I/O threads | Redis, the same |
+|---|---|---|---|---|
+| four cores, 16 slots, 256 connections, files in memory: thousands a second | 87, 82, 87 | 212, 180, 196 | 235, 235, 241 | 265, 227, 253 |
+| sixteen cores, one slot, 2,048 connections, real syncs | 112, 46, 93 | 650, 497, 596 | | |
+| one client that only reads: median, µs | 62, 92, 67 | 57, 52, 46 | | |
+| its p99 | 146, 170, 172 | 114, 130, 114 | | |
+| offered 500,000 a second for one slot: thousands served | 133, 84, 112 | 495, 440, 494 | | |
+| then stopped, killed, stopped: the heir's first answer, ms | 65, 53, 58 | 63, 34, 68 | | |
+| the longest wait of any request | 109, 98, 92 | 91, 82, **102** | | |
+| thousands a second, half a second later | 58, 30, 60 | 88, 91, 123 | | |
+
+So the freeze is no longer, at four times the load. **But the heir serves only a quarter of that load while it takes over.** We did not find out why. Its clients wait for one request each, so a few cold keys or slow writes can hold all of them.
+
+On four cores, the serving and replication threads take 0.8 of a core for the writes, which the peers do not save. Reads alone made 265,000 there in one run, and 826,000 on sixteen cores.
+
+At the customer's load on four nodes, we have only single runs. Before, the median was 202 µs and the p99 736.
+
+| | withheld, s | median, µs | p99 | Valkey's |
+|---|---|---|---|---|
+| an early build, with one port thread for most of the time (70c2c5e6) | 1.5 | 151 | 871 | 65; 167 |
+| 018c35bc | up to 17 | 435 | 7,209 | 72; 186 |
+
+The second shows at least that five polling threads for each node suffer far more from a starved host than Valkey's one. It needs a quiet run. We did not time the Rust client's witnessed read, which port threads now answer too, nor crowds of nodes, which have none.
 
 ## Where a lone read's time goes
 
@@ -64,7 +90,8 @@ With one master, the answering thread gave 83 µs against 88, which is within th
 - **A port thread went on asking a dead witness,** because it looked at the notice only to answer. A scene of the simulator found it.
 - **The serving thread missed the closes of lent sockets.** Our event library reports one only together with input, which we no longer ask for. A test with a paused node passed all the same, since the port thread gave the socket back in time. One that stops the port thread found it.
 - **A socket that filled on its way to a port thread passed for fresh,** by that thread's last poll. An abandoned write then replaced a newer one. We found it by running 133 tests of real processes with every connection lent at once: one failed in 7 runs of 12, and in none after the fix.
-- In that run, a port thread also answered between a test's `SIGSTOP` and the stop, so that the test asked a stopped node for its `INFO`. The answer was right.
+- A killed connection could get one more read answered, if its killer's reply left first. Connections now come back before any reply of the turn is handed out.
+- In that run of 133, a port thread also answered between a test's `SIGSTOP` and the stop, so that the test asked a stopped node for its `INFO`. The answer was right.
 - **We guessed that the lock would be the limit, and it is the kernel and the writer.** In a profile on a busy machine, 78% of the port threads' time was in the kernel and 13% in our code, polling included. A write costs the serving thread about 7 µs, since each of a thousand connections is out of the cache by its next turn. Prefetching them is in, and was not timed by itself.
 - Reading 128 sockets in a turn, and not 32, lost a tenth on a starved host. A nap of 400 µs for the serving thread saved about 0.7 µs a request, on a busy machine, and is not the default.
 
