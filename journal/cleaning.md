@@ -134,3 +134,8 @@ Four nodes of 160 MiB were 87% full, with segments of 1 MiB and disks limited to
 | `ZADD` to sets of 5,000 | 1.68 | 1.30 | 11,500 | 10,700 |
 
 **The price is half of the flood's rate** where the disk is the limit, since fuller segments cost more to clean: 5,033 bytes on the disks for each `SET`, against 2,624. At 3,750 writes a second, nothing changed.
+
+## Garbage that never reaches a disk
+
+When slots went home uncopied, their heir counted its replayed buffers as garbage on disk, and merged its own segments to make up for them. In one simulated failback, that was 69 kB for each of three backups, and the cluster wrote 4.5 times the node's data.
+We first suspected the bound above, but no write had waited and no copy was urgent. Replayed buffers now count as garbage only once they are offered for copying.

@@ -52,6 +52,16 @@ pub(crate) struct Backlog {
 }
 
 impl Backlog {
+    /// Leaves out the garbage in replayed buffers that are not on disk yet. They may never be, if their slots go home,
+    /// and other buffers would have been merged for nothing.
+    #[inline]
+    pub fn without(mut self, replayed_garbage: impl FnOnce() -> usize) -> Backlog {
+        if self.excess() > 0 && !self.is_last_resort {
+            self.garbage = self.garbage.saturating_sub(replayed_garbage());
+        }
+        self
+    }
+
     /// If there are no victims, buffers that are still open should be closed once they hold more
     /// garbage than this.
     pub fn open_garbage_max(self) -> Option<usize> {

@@ -47,6 +47,7 @@ fn start_or_advance_merge(
     let has_memory = !is_compacting || !Compactor::is_behind(&memory);
     let room_to_grow = log.budget.room_to_grow(&memory);
     let backlog = (log.merger).backlog(&memory, &log.disk_log, room_to_grow, is_last_resort);
+    let backlog = backlog.without(|| log.replay.garbage_bytes(log.store.buffers()));
     if !log.is_winding_down && log.merger.wants_victims(backlog, &log.disk_log, wall_ms) {
         let (buffers, pinned) = (log.store.buffers(), log.sweeper.visiting());
         let candidates = Candidates::new(buffers, &log.tail, pinned, log.memory());
