@@ -6,7 +6,7 @@
 //!
 //! Each version has the format of an entry, without a key. A key that had none has a tombstone.
 
-use crate::entry::{Encoded, Entry, Kind, Write};
+use crate::entry::{Encoded, Entry, Kind, Write, entries};
 use scatterback_protocol::{AssignmentId, Seq, Slot};
 
 /// A write that counts only once its commit is decided (rule: one-record-decides).
@@ -114,8 +114,9 @@ impl WriteList {
     }
 
     pub fn drop_first(&mut self, count: usize) {
-        let dropped = self.iter().take(count).map(|it| it.encoded_bytes());
-        self.start += dropped.sum::<usize>();
+        // What was read may take less room than what was written, since dates are put in order.
+        let dropped = entries(&self.encoded[self.start..]).flatten().take(count);
+        self.start += dropped.map(|it| it.bytes.len()).sum::<usize>();
     }
 }
 
@@ -130,7 +131,28 @@ impl<'w> FromIterator<Write<'w>> for WriteList {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::entry::Ties;
+    use crate::entry::{Date, Dates, Ties};
+
+    /// A convoy gives a key the dates of all its writes. If two count for equally long, they may be read as one.
+    #[test]
+    fn a_write_that_is_read_as_a_shorter_one_is_dropped_whole() {
+        let date = |us: u64, door: u64, lag_us| Date {
+            word: us << 8 | door,
+            lag_us,
+        };
+        let dates = Dates::of(date(100, 9, 20), true).and(Dates::of(date(110, 5, 10), false));
+        let first = Write {
+            dates,
+            ..Write::tombstone(b"first")
+        };
+        let second = Write::tombstone(b"second");
+        let mut list = WriteList::from_iter([first, second]);
+        assert!(list.iter().next().unwrap().encoded_bytes() < first.encoded_bytes());
+        list.drop_first(1);
+        assert_eq!(Vec::from_iter(list.iter()), [second]);
+        list.drop_first(2);
+        assert_eq!(list.bytes(), 0);
+    }
 
     #[test]
     fn both_versions_come_back_whole_and_a_cut_value_gives_neither() {
