@@ -51,7 +51,7 @@ pub enum Setback {
 /// Whether a process's own thread is the bottleneck, so that three more datagrams would cost it more than they gain.
 ///
 /// It is if it has several requests to send whenever it sends any. It also is if it has several reads under way, and
-/// asking for each would take half of its time. Two threads that race here lose only a sample.
+/// asking for each would take a fifth of its time. Two threads that race here lose only a sample.
 #[derive(Debug, Default)]
 pub struct Load {
     queued: AtomicU64,
@@ -135,7 +135,7 @@ impl Load {
     /// Some connection is about to send its requests.
     pub fn note_send(&self, now: Time) {
         let gap = (now - Time(self.sent_at.swap(now.0, Relaxed))).min(Self::GAP_MAX);
-        let is_costly = self.cost.0.load(Relaxed) * 2 > self.gap.add(gap.as_nanos() as u64);
+        let is_costly = self.cost.0.load(Relaxed) * 5 > self.gap.add(gap.as_nanos() as u64);
         let queued = self.queued.swap(0, Relaxed);
         if queued > 0 {
             let reads = if is_costly {
