@@ -49,6 +49,7 @@ Additions are late only behind an overwrite, so payments never pay for this.
 - **Scripts on large collections fell out of their convoy.** All riders shared eight rounds to find what they lack, and each may need another page. Hot sorted sets made about 120 a second. Pages now get 64 rounds, and the same load makes 1,000 to 2,400.
 - **On slow disks, convoys shrank to single trades,** since their riders' patience was fixed. It now follows the time that the last votes took.
 - **Given-up trades formed a chain at the proxy.** Each waited for the one before, and each timeout added one. A trade now waits only for clients that had closed when it joined the line, and keeps its convoy.
+- **Hot keys locked up with no fault.** A key gets the dates of all its riders, and two that count for equally long may be read back as one. `WriteList::drop_first` went by the size of what it had read, and left stray bytes. The lender then appended its promise again and again, and never voted. Neither the simulator nor the port's tests had met that; random transactions on a real cluster did. After the fix, four of twelve such runs met those dates, and all passed.
 
 ## Two waits beside a lock
 
@@ -72,7 +73,7 @@ Additions are late only behind an overwrite, so payments never pay for this.
 
 ## What is left
 
-- **Crowds that give up do not come back.** 1,200 clients with a timeout of 0.5 s sent scripts to six keys through three proxies, which paused for 2 s. Almost none got an answer in the next 14 s. That was one run on an overloaded machine, and its cause is unknown. We suspect the line behind closed clients, together with the gate's floor of eight.
+- **A crowd that gives up may not come back.** 1,200 clients with a timeout of 0.5 s sent scripts to six keys through three proxies, which paused for 2 s. Almost none got an answer in the next 14 s. That was one run on an overloaded machine. Three later ones came back within a second, so its cause is unknown. We suspect the line behind closed clients, together with the gate's floor of eight.
 - **Up to 15 unread `ZADD`s in a run of 15 s were left out as late,** with no rival. After a slot's move, a field's write gives way to any later write of its key, and riders wait long enough to meet moves. Three runs with rebalancing left out 10, 9 and 1, and three without it none. A move would have to carry the fields' dates.
 - Trades that publish, are long, or have over 64 keys or 32 kB go one at a time. One connected crowd gets one master.
 
