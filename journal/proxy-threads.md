@@ -72,7 +72,7 @@ Four proxies each served one master at the customer's rate of 18,750 a second, a
 | the same, always asking | 151 | |
 
 - **Sleep costs most.** A witnessed read can wake the proxy five times, and four threads each sleep more than one. So a thread now stays awake while a read is under way, if a core is spare.
-- **Senders stopped asking too soon.** They did once the datagrams would take a fifth of their time, and now do at half.
+- **Senders stop asking early.** They do once the datagrams would take a fifth of their time. A trial with half is not kept, since it was never timed on a quiet machine.
 - **The best number of threads is the least that keeps up.** Only moving connections between threads could give that. It needs a session's dates and login to move under the door's lock, and is not built.
 
 ## The tests

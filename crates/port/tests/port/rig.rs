@@ -306,6 +306,8 @@ impl Rig {
 
     pub fn recover_with_segments_of(&mut self, bytes: usize) {
         self.clients.abandon_log();
+        // A real clock never stands still, and a write of this very moment would look as old as the undone ones.
+        self.clock.now = self.clock.now + std::time::Duration::from_micros(1);
         self.host.log = new_log(self.host.log.assignment(Slot::at(0)).unwrap().next(), bytes);
         assert_eq!(
             self.host.log.replay(&self.saved, usize::MAX),
