@@ -124,7 +124,7 @@ A backup serves heads first, and leaves copies a tenth of its disk. So a flood s
 |---|---|
 | Give merges' copies most of the disk | They need 60 to 70% of it (calculated from the amplification above), at the cost of other masters' heads. Not built. |
 | Hold writes at 1.3 times the live entries | Deleting half of the keys would then stop all writes until the cleaner had caught up. So would every recovery, which holds the copies up. Not built. |
-| **Hold writes at a bound that only merges tighten** | Chosen ([the code](../crates/log/src/disk_bound.rs)). It is lifted while any dead log is a source. However stuck the copies are, writes may add a segment in 2 s. |
+| **Hold writes at a bound that only merges tighten** | Chosen ([the code](../crates/log/src/disk_bound.rs)). It is lifted while any dead log is a source, and while a node leaves: merges near the bound are urgent, and kept a stopping node's move waiting for 11 s in the simulator. However stuck the copies are, writes may add a segment in 2 s. |
 
 Four nodes of 160 MiB were 87% full, with segments of 1 MiB and disks limited to 100 MB/s, and keys were drawn evenly. Each cell is one run of 7 s on a busy machine, after 7 s of the same flood. The figures are for one node.
 
