@@ -68,6 +68,10 @@ Other machines took its processors during the rows that are marked.
 
 `XADD` rose from 44,000 to 73,000 a second, and Valkey's rate rose with it, which shows how much one pass can be trusted.
 
+A later pass timed 31779224, which has the port threads, in the same way on a virtual machine of 32 cores. Its host withheld up to 16 s in each 85, so the figures are rough. It left out `ZINCRBY`, `ZADD` on small sets and `MULTI`, which flatters the mean.
+The mean of 58 kinds was 1.10, and 0.45 for each second of processor time. Lists had 0.44, `XADD` 0.75, `ZADD` 0.34, `HGET` of a large hash 1.36 and `ZSCORE` 1.66.
+The worst were `DEL` of large hashes with 0.22, `EXPIRE` of 16 kB with 0.27, and `SADD` and `SREM` with 0.34. So of the aims above, only the large reads' are met.
+
 ## The ends of lists and streams
 
 A push wrote a leaf, three tallies and the header. We weighed three layouts on paper, for items of 100 bytes.

@@ -70,6 +70,9 @@ Additions are late only behind an overwrite, so payments never pay for this.
 
 **The aim was 15,000 for the first two, and these runs miss it.** They came before the fixes above, whose gain has not been measured on a quiet machine.
 
+With those fixes and link-time optimization (31779224), three runs on a virtual machine of 32 cores made 16,088–18,252 for Zipf, and **14,763–15,021 for one key, which misses the aim in two runs.** Its p99 was 122–126 ms.
+Overwriting made 10,731–11,915, a burst 21,006–24,208 (back at once), the uniform load 13,178–16,238, and one client 496–550. The host was withholding processor time, most of all around the first run, which gave each lowest rate.
+
 ## What is left
 
 - **Crowds that give up do not come back.** 1,200 clients with a timeout of 0.5 s sent scripts to six keys through three proxies, which paused for 2 s. Almost none got an answer in the next 14 s. That was one run on an overloaded machine, and its cause is unknown. We suspect the line behind closed clients, together with the gate's floor of eight.

@@ -61,6 +61,16 @@ At the customer's load on four nodes, we have only single runs. Before, the medi
 
 The second shows at least that five polling threads for each node suffer far more from a starved host than Valkey's one. It needs a quiet run. We did not time the Rust client's witnessed read, which port threads now answer too, nor crowds of nodes, which have none.
 
+We then alternated the builds on a virtual machine of 32 cores, whose host was again busy. Each cell is one run of 12 s: the median and the p99 in µs, and the seconds withheld. Valkey took 70 and 166, with 0.07 s withheld.
+
+| | first | second | third |
+|---|---|---|---|
+| 49fe681a | 485; 7,142; 26 | 385; 2,666; 8 | 334; 1,653; 6 |
+| 31779224 | 405; 4,975; 20 | 370; 5,611; 23 | 341; 3,258; 11 |
+| the same, with no port threads | 383; 3,495; 13 | | 305; 1,158; 3 |
+
+The median is no worse, and no better. The p99 doubled in two pairs, but it follows the time withheld in every build, so **the question is still open.** A node took 3.7 to 4.6 cores with port threads, and 2.9 to 3.8 without.
+
 ## Where a lone read's time goes
 
 [floor.c](data/port-threads/floor.c) does nothing but ask three others before it echoes, and all its threads wait awake. We ran it at the customer's load of 18,750 requests a second for each of four servers, and timed a port thread's stages at the same load ([the trial's code](data/port-threads/stages.patch)).
