@@ -34,7 +34,20 @@ fn cluster<T>(tls: bool, flags: &[&str], meanwhile: impl Fn(&str) -> T) -> (Secu
 
 /// Reads so often on each of so many connections. Returns how many answers the master has had for
 /// that by datagram, how many over connections, and how many reads it has left to their sender's witnesses.
+///
+/// Slots still move after the restarts, and a master counts only the reads that it has served.
 fn read(secured: &Secured, connections: usize, reads: usize) -> [u64; 3] {
+    eventually("one master serves all the reads", || {
+        let [ways @ .., served] = read_once(secured, connections, reads);
+        match served >= (connections * reads) as u64 {
+            true => Ok(ways),
+            false => Err(served),
+        }
+    })
+}
+
+/// The fourth figure is how many reads the key's master has served.
+fn read_once(secured: &Secured, connections: usize, reads: usize) -> [u64; 4] {
     let connect = async || {
         let (addrs, options) = (
             secured.cluster.client_addrs(),
@@ -50,6 +63,7 @@ fn read(secured: &Secured, connections: usize, reads: usize) -> [u64; 3] {
             "confirmations_by_datagram:",
             "confirmations_by_connection:",
             "reads_witnessed:",
+            "keyspace_hits:",
         ]
         .map(|name| {
             let number = info.lines().find_map(|line| line.strip_prefix(name));
@@ -69,7 +83,7 @@ fn read(secured: &Secured, connections: usize, reads: usize) -> [u64; 3] {
             }
         }
         let after = count(&observer).await;
-        [0, 1, 2].map(|way| after[way].saturating_sub(before[way]))
+        [0, 1, 2, 3].map(|way| after[way].saturating_sub(before[way]))
     })
 }
 
