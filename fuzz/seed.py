@@ -64,7 +64,7 @@ def schedules():
     return [bytes(generator.randrange(256) | 1 for _ in range(60)) for _ in range(40)]
 
 
-REFERENCE = (ROOT / "docs/commands.md").read_text().split("<!-- generated -->")[1]
+REFERENCE = (ROOT / "docs/command-list.md").read_text().split("<!-- generated -->")[1]
 COMMAND_NAMES = sorted(set(re.findall(r"\b[A-Z]{3,}\b", REFERENCE)))
 
 SEEDS = {

@@ -117,6 +117,7 @@ master's keys waited until its whole log had been replayed.
 - [node-as-a-door.md](node-as-a-door.md): dating the writes of direct clients and of the Rust client, and how long later ones wait
 - [offers-to-waiters.md](offers-to-waiters.md): popping for a proxy's blocked client only after a look, without waking all or costing it its turn
 - [lagging-masters.md](lagging-masters.md): writes that a master dates just after its hidden pause, and those that change nothing
+- [dates-of-fields.md](dates-of-fields.md): the dates of fields and deletions through moves, failovers and floods
 - [refused-watches.md](refused-watches.md): go-redis's false success, and the nil after a redirected `WATCH`
 - [proxy.md](proxy.md): keeping a pipeline's order through retries, and what the proxy costs
 - [rust-client.md](rust-client.md): where a request waits during a recovery, and how `WATCH` survives a lost reply
@@ -132,26 +133,36 @@ master's keys waited until its whole log had been replayed.
 - [confined-scripts.md](confined-scripts.md): a proof that lets a pipeline's scripts go side by side, and batches from a whole read
 - [scripts.md](scripts.md): why Lua scripts run in an interpreter of our own
 - [functions.md](functions.md): keeping libraries in the map, and running a library's body for each call
+- [users.md](users.md): who enforces users' rights, and how a revocation reaches a node that is cut off
 - [publishing.md](publishing.md): how a message finds its subscribers without going to every node
 - [overtaken-messages.md](overtaken-messages.md): how a node finds that a message was overtaken, without its clock
 - [kept-messages.md](kept-messages.md): how a confirmed message outlives its node, a cut link and a change of master
 - [two-feeds.md](two-feeds.md): how a proxy's subscribers outlive a node, and are counted once
+- [notifications.md](notifications.md): how keyspace notifications keep each key's order, and when their subscribers are closed
+- [caches.md](caches.md): how a client's cache is told of every change, also through a proxy
+- [quotas.md](quotas.md): how each master keeps a prefix to its quota alone, and what it evicts
 - [snapshots.md](snapshots.md): reading a slot at one instant while it is written, and moving in from Redis
 - [convoys.md](convoys.md): a line for each locked key, and trades that want the same keys as one
 - [bells.md](bells.md): waking clients that are blocked across slots, in place of polling
 - [trades.md](trades.md): atomic requests across slots, and an `MGET` in one round trip
+- [feed.md](feed.md): a durable feed of changes, and what it costs while off and on
 - [following.md](following.md): following a live Redis, comparing it while it is written, and a switch in rounds
+- [mirrors-and-archives.md](mirrors-and-archives.md): a live copy in another store, comparing it under load, and going back to any second
 - [instants.md](instants.md): one instant for a whole snapshot, and how its parts agree on it
 - [cuts.md](cuts.md): no half of a request across slots in a snapshot or after a loss, and the bugs that a search for a serial order found
 - [scars.md](scars.md): keeping what the key directory knows, so that accepting a loss changes no answer
 - [beyond-the-fault-model.md](beyond-the-fault-model.md): what no design can prevent, with two histories for each
 - [dated-deadlines.md](dated-deadlines.md): deadlines that stay dates when the cluster's date steps
+- [confirmed-expiries.md](confirmed-expiries.md): no key expires by a time that the jurors have not confirmed, and why the two minutes after a step back stay
 - [one-clock.md](one-clock.md): one steady time for lifetimes and the dates of writes, which no wall clock can step
 - [nobody-tells-the-time.md](nobody-tells-the-time.md): how each node works out the cluster's time, and why machines that are down keep their votes
 - [expiry-watermark.md](expiry-watermark.md): how a key expires while writes are refused
+- [large-requests.md](large-requests.md): millions of arguments, long replies within `ONCE`, and the garbage of long scripts
+- [culprits.md](culprits.md): naming hot keys, large keys, and the client behind a proxy's slow request
 - [jobs.md](jobs.md): running long requests on other threads, which borrow the log
 - [expensive-requests.md](expensive-requests.md): searching for requests that hold the serving thread
 - [greedy-clients.md](greedy-clients.md): keeping a lone reader quick beside a flood
+- [crowded-machine.md](crowded-machine.md): who waits for a core among a thousand nodes, and which threads keep polling
 - [crowds.md](crowds.md): keeping other clients quick beside a hot key, or a storm of TLS connections
 
 ## Speed and the network
@@ -189,6 +200,9 @@ master's keys waited until its whole log had been replayed.
 - [telling-things-apart.md](telling-things-apart.md): another cluster's nodes, one machine under two names, a folder's other files, and the store's saved logs
 - [tagged-formats.md](tagged-formats.md): messages and files that can change, and feature levels
 - [changes-up-to-0.1.0.md](changes-up-to-0.1.0.md): every change and fix from before releases had numbers
+- [bars-of-0.6.0.md](bars-of-0.6.0.md): which of that release's bars were met, and which were missed
+- [changes-in-0.6.0.md](changes-in-0.6.0.md): the longer form of that release's changelog
+- [changes-up-to-0.5.0.md](changes-up-to-0.5.0.md): the changelog of releases 0.2.0 to 0.5.0, with every fix and what it cost
 - [old-releases.md](old-releases.md): refusing the processes of old releases without a bridge, and showing versions
 - [releases.md](releases.md): the commits from which a cluster can be upgraded
 - [raising-the-level.md](raising-the-level.md): letting the feature level rise by itself, and running only at level 8 and above
@@ -208,9 +222,14 @@ master's keys waited until its whole log had been replayed.
 - [cost-of-0.3.0.md](cost-of-0.3.0.md): release 0.3.0 beside 0.1.0, with every run
 - [cost-of-0.5.0.md](cost-of-0.5.0.md): the fixes of release 0.5.0 beside 0.4.0, with every run
 - [cost-of-0.6.0.md](cost-of-0.6.0.md): what dated writes, the steady time and kept messages cost
+- [figures-of-0.6.0.md](figures-of-0.6.0.md): release 0.6.0 beside 0.5.0, the first version and Valkey, with every run
 - [workloads-after-the-fixes.md](workloads-after-the-fixes.md): the 28 workloads and seven applications, run again after the fixes
 - [second-hunt.md](second-hunt.md): a second hunt on real processes, and what held
 - [hunt-for-0.5.0.md](hunt-for-0.5.0.md): independent tests of 0.4.0 and of its fixes, and what held
+- [hunt-feeds-and-archives.md](hunt-feeds-and-archives.md): independent tests of the feed, mirrors and archives, what broke and what held
+- [hunt-users-and-events.md](hunt-users-and-events.md): independent tests of users, notifications, large requests and the collector
+- [hunt-caches-and-dates.md](hunt-caches-and-dates.md): independent tests of tracking, the dates of fields and confirmed expiries
+- [hunt-quotas.md](hunt-quotas.md): independent tests of quotas and eviction
 - [unexplained-delays.md](unexplained-delays.md): delays that were seen once, and never traced
 - [gray-nodes.md](gray-nodes.md): shunning nodes that lose packets or keep falling silent
 - [suspicions.md](suspicions.md): what became of the suspicions that came from reading alone

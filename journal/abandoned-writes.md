@@ -1,7 +1,7 @@
 # Abandoned writes: dates in place of guesses
 
 **A write is dated at its door, and its key's entry keeps the date. A closed client's write is then left out only for a later write that has really met it, also after a failover.** It replaces [late-writes.md](late-writes.md).
-This entry is about the rule and the master. [The guarantees](../docs/guarantees.md#an-unanswered-write) state it, with the six pairs of histories that remain. [A later entry](clocks-that-lag.md) has what the audit then found.
+This entry is about the rule and the master. [The guarantees](../docs/guarantees.md#an-unanswered-write) state it, with the six pairs of histories that remain. [A later entry](clocks-that-lag.md) has what the audit then found, and [another](dates-of-fields.md) gives fields their dates.
 
 ## The problem
 

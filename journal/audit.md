@@ -19,10 +19,11 @@ Some earlier runs broke P81 too, and P5 beside a slow disk.**
 [The runs for release 0.4.0](#the-runs-for-release-040) found six bugs, among them a cause of such values. On the last code, they found none.
 [The runs for release 0.6.0](#the-runs-for-release-060) found no illegal history, but a lost message, which is fixed, and more such values. **P81 is broken at 113a1cfa**, in one case that 0.5.0 got right.
 [The last runs for it](#the-last-runs-for-release-060) did not meet that case again, but **P81 is broken at e3972cf0** in another, once in 62,100 abandoned writes.
+[The last run](#the-last-run-at-f31f9046), on a starved machine, **was no pass**. It showed no lost write, but dates that passed up to half a second late, and only 11 of its 22 scenarios were clean.
 
 ## The audit in this repository
 
-[testing/audit](../testing/audit/README.md) has the program and its [165 promises](../testing/audit/PROMISES.md). It checks 132 of them, in 125 scenarios. For release 0.4.0, it checked 127 of 137, in 115. For release 0.3.0, it checked 114 of 121, in 100. For release 0.2.0, it checked 100 of 105, in 87. Up to release 0.1.0, it checked 80 of 82, in 70. Up to 954f715, it checked 76 of 80, in 58.
+[testing/audit](../testing/audit/README.md) has the program and its [178 promises](../testing/audit/PROMISES.md). It checks 144 of them, in 136 scenarios. For 29 it names another test, and five are not checked. Before the feed, it checked 132 of 165, in 125. For release 0.4.0, it checked 127 of 137, in 115. For release 0.3.0, it checked 114 of 121, in 100. For release 0.2.0, it checked 100 of 105, in 87. Up to release 0.1.0, it checked 80 of 82, in 70. Up to 954f715, it checked 76 of 80, in 58.
 [Some scenarios had to change](changed-fault-tests.md) with the fixes. Every whole run is listed here. The machine had 32 cores. In all but [the run at 6737967](#the-run-at-6737967) it was overloaded with other work, so the audit ran at a
 raised priority. Before 6737967, two timed scenarios ran at once, beside untimed ones. No history in these runs was illegal, apart from the losses that a scenario accepts on purpose.
 
@@ -528,6 +529,60 @@ A separate script had 0.5.0 and 15ff7d8e each store 1,385 keys, stopped them cle
 | P51, in the same scenario on 672c0b40: five masters could not reach three backups 90 s after the last fault. | We take it for starvation. The recoveries had ended after 15 s. In the stalls that the nodes logged, they waited 290 s for a core and ran for 5 s. All keys could be read and written once the load was off. The cluster healed in both later runs. |
 | The audit hardly tested witnessed reads. On 672c0b40, a scenario's nodes counted under 60, and even a proxy with one reader hardly asked. | From 042f4dbf on proxies ask on a slow machine too, and the last run counted 49,301. In `witnessed-pauses`, a deposed master left reads to witnesses in three rounds of three, and no client saw an old value. Its count includes other proxies' reads, and we have not run the scenario on a build with a planted flaw. |
 
+### Events, the feed, users, caches and copies
+
+An auditor who wrote none of them added [the tellers](../testing/audit/README.md#the-riders), `held-writes` and `copies`. **No answer, event, change, right or cached copy was wrong.** Every run had four cores that other work shared, at a load of 70 to 190, so three of the four findings below are about time.
+
+| scenario | seed | requests | result |
+|---|---|---|---|
+| `held-writes` | 12001, 12008 | 1,155,095 in the first | Passed. Of 1,088 unread writes, 964 were judged. The others were held for over 10 s. |
+| `told-moves` | 12002 | 742,183 | Passed: 97,903 events, 19,738 changes for each reader, 4,924 uses of revoked rights and 14,290 cached copies. |
+| `told-trades` | 12003 | 1,542,479 | P51 ended it after 20 of 30 rounds. All else held: 226,298 events, 46,103 changes, 13,978 uses and 42,013 copies. |
+| `revocations` | 12003, 12004 | | P51 ended both before the first fault. |
+| `revocations-in-place` | 12006 | 189,691 | Passed: 2,369 uses of revoked rights, of which only 24 were at a node under a fault, and 23 at such a proxy. |
+| `copies` | 12003 | 1,323,926 | The mirror's Valkey and two restored times fitted every history. P230 was reported, as below. |
+| `copies` | 12007 | 710,294 | P51 ended it, before the copies were read. |
+
+`told-restarts`, `told-pauses`, `told-juries`, `told-long-requests` and `told-chaos` have not run yet.
+
+| finding | cause |
+|---|---|
+| A client that is blocked at a proxy gets `-INDOUBT` when its user loses its login, where the manual promises `-NOPERM`. | The product. Nothing was popped in three tries by hand. The audit takes any refusal, so this showed only in `rights.txt`, 59 times. |
+| P51, four times: not healed after 90 s. Each time, all segments had three copies, and some slots were moving. | In three, the balancer kept moving slots, probably because single values of 250 kB are 6% of a node's data. Our first guess was that it chased the feed's memory, but it moved as often with no feed, and in a build from before the feed. In the fourth, nodes got about a tenth of a core, and copying took 77 s. The limit stays. `revocations-in-place` was added beside `revocations`. |
+| P230: `mirror --compare` had done 42% under load when the audit ended it after two minutes. At rest it takes seconds. | The audit's, since the manual names no time. The load now rests after 30 s of a comparison. That version has not got so far yet. |
+| The archive lacked the first minute. | Its first copy was not finished, and `restore` said so. The faults now wait for it. |
+
+**The undecided list.** An `LSET` that races a pop may have replaced either of two elements, and only a later read tells which. With *k* such races, the search tried 2^*k* orders. Each element is written once, so it now drops an order as soon as an `LSET` destroys an element that a later read shows.
+That excuses nothing: on 100,000 small histories of lists it agrees with trying every order. A made-up history with 60 races was undecided after 5 s, and is now decided, as is a forgery of it. The history that first timed out was not kept, so it could not be tried.
+
+### The last run, at f31f9046
+
+An auditor who wrote none of the code or of the audit ran 22 scenarios once, on the release build, with seed 47413 and 0.5.0 as the old program. Nothing was repeated, and no limit was changed.
+**It is no pass. 68 promises were kept, nine were broken, none was undecided, 29 are left to other tests, and 72 were not checked.** It judged 6,252,936 requests and 242 faults, and caught all 586 forgeries.
+No history showed a lost write. But dates passed late in one scenario, and in three most keys could not be read at the end, so **those three say nothing about loss**.
+
+Five scenarios at a time shared 16 cores with the project's other tests, at a load of 75 to 135. For some five minutes the load reached 220, and a simulator at a raised priority was among it. The two timed scenarios ran at 45 to 80.
+
+| result | scenarios |
+|---|---|
+| nothing broken | `told-chaos`, `told-long-requests`, `told-moves`, `held-writes`, `revocations-in-place`, `upgrade-by-manual`, `minority-clocks`, `drained-and-dead`, `witnessed-pauses`, `crash`, `two-machines` |
+| broken | `scans` (P3, P25, P85), `blackout` (P45, P51), `lost-tail` (P7, P8, P51), `stalls` (P51, P53), `refused-end` (P51), `told-juries` (P51), `full-disks-crash` (P73) |
+| in error | `told-trades`, `told-restarts`, `copies`, `few-machines` |
+
+The longest timed waits were 0.31 s for a dead master's keys, and 0.23 s for others. `told-pauses` has still not run. The times below that nodes *waited* for a core and *ran* are the sums of the stalls that they logged.
+
+| finding | cause |
+|---|---|
+| **P3, P25 and P85, in `scans`.** Keys were still read after their dates, in 24 groups. Five lifetimes of an hour showed an `EXPIRETIME` that was 60 to 200 ms too early. | **The product's, and open.** The cluster's date ran behind the wall clock, and still did 70 s after all nodes had crashed and restarted at the worst load (waited 1,321 s, ran 10 s). That restart began an era with the basis `Estimated`, while the three later ones were `Carried`. Two corrections of nodes' clocks followed, by 217 and 117 ms. We did not find which of those made the lag. The 20 histories that were saved are all of expiring keys. Each is legal if dates may pass 500 ms late, and none with 250 ms. So they show no lost write and no early expiry. This breaks P23, which allows 5 ms. P25 is named only as the scenario's own promise, and no scan was wrong. |
+| P51 in `blackout`, `lost-tail` and `stalls`, and with it P45, P7, P8 and P53: 18,000 to 22,000 groups could not be read at the end. | Probably starvation, but **that is not proven**. All three stopped healing in the same minute of the worst load, with five or six nodes silent and syncs of 0.4 s to disks in memory. Their nodes waited 915 to 1,405 s and ran 5 to 11 s. No answer was wrong. The disks are gone, so we cannot show that the keys were there. |
+| P51 in `refused-end`, before its first fault. `few-machines` could not load its data. | The same minutes, and no fault had been made. Their nodes waited 413 and 491 s, and ran 3 and 2 s. |
+| P51 in `told-juries`, after 8 of 16 rounds. | Probably load. All recoveries had their copies after 26 s, and the balancer then hardly rested. At the limit two masters served nothing, and one of them logged stalls of 100 to 220 ms just then. All keys were read afterwards, and all histories, events, changes, rights and caches were right. |
+| P73 in `full-disks-crash`: `status` exited with 3 and not 4. | The audit's, under load. It takes one sample, and just then a master served none of its slots, for which 3 is the right code. The deletes and all histories were right. |
+| `told-trades` and `told-restarts` were ended after ten minutes, **so their records were never judged**. | The audit's limit, under load. They spent 455 and 388 s in waits for healing. `told-restarts` had also reported P51, after 10 of 16 restarts. After a crash of everything, all keys were in memory within 7 s, but their copies took 87 to 97 s. Its nodes waited only 40 s in that time, so load may not be the whole cause. |
+| `copies` made no fault, since the archiver had copied only 57% of the slots after two minutes. | Load, and a first copy that is slow under it. It kept advancing, and the mirror was about as slow. So P230 and P231 were not checked, and [the changed scenario](changed-fault-tests/review-backends.md#a-further-reading-up-to-f31f9046) has yet to run to its end. |
+
+The eleven scenarios that did not pass need a run on a quiet machine. A clean one would not close the lag of the date.
+
 ## The audit of the second version
 
 That auditor's program was in Go, and has been lost. About 90 clients use every data type, pipelines,
@@ -683,3 +738,10 @@ texts promised more than the system does, and we changed them. They were about `
 That audit missed two bugs which reviews found. [A `ONCE` request could run twice](exactly-once.md#what-went-wrong)
 (25de71e), and [the send thread could hold up leases](send-thread.md#bugs-that-a-review-found) behind 10,000 clients
 (6673177).
+
+## The release 0.6.0
+
+We ran three scenarios on a development build of ca122795 with seed 58121, beside the full tests, at a load of about 40. They had 1,403,000 requests and 14 faults. **32 promises were kept, and P3, P7, P8 and P23 were broken.**
+
+`island` and `refused-end` broke nothing. In `lost-tail`, 15 groups had illegal histories. We read five, and in each a key had expired before the date that `PXAT` or `PEXPIREAT` had given it. The first came before any fault.
+So the cluster's date was probably ahead of the machine's clock. We did not find the cause, or whether an earlier build does the same. The change that makes a new cluster wait for most clocks is the first suspect.

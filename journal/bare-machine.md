@@ -49,7 +49,7 @@ for which a failed master's keys wait.
 **Why the witness failed.** One machine came back 5 s after the others, since its etcd was slow to stop. For three
 masters, all backups of the newest segment had restarted, and that machine was among them. A log's end is then proven
 only when all three backups answer (rule: proof-of-end), so their keys got `-UNAVAILABLE` until that machine was back.
-[The guarantees](../docs/guarantees.md#end-cannot-be-proven) state this limit, and the keys came back by themselves.
+[The guarantees](../docs/limits.md#end-cannot-be-proven) state this limit, and the keys came back by themselves.
 
 But the witness takes that answer for a failure, and ends without checking its history. Afterwards all 931,098 keys were
 there, but their values were not checked. We did not repeat the run. The witness is as strict as it was, unless it is

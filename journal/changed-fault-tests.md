@@ -392,7 +392,7 @@ The first of those stops at its lone `SET`, so its script and its deep pipeline 
 ## A journal that was damaged before a head was opened
 
 Seed 2000009000299 of [a trial](seeds-after-the-fixes.md) failed because a log's end could not be proven. We ran it again. Two bits of one backup's journal were flipped 42 and 11 ms before the head was opened, and stayed on the disk.
-A second backup's replica was damaged afterwards, and all power was lost. Two of the head's three disks were thus harmed, which is [the stated limit](../docs/guarantees.md#end-cannot-be-proven). A backup cannot tell what a damaged record held, so it is right to doubt its heads.
+A second backup's replica was damaged afterwards, and all power was lost. Two of the head's three disks were thus harmed, which is [the stated limit](../docs/limits.md#end-cannot-be-proven). A backup cannot tell what a damaged record held, so it is right to doubt its heads.
 
 `is_known_limit` dated that harm by the flips. It now also counts a disk as harmed when its process ends, if its journal was harmed during that process and still has more than one flipped bit. One bit can be mended, and is not excused.
 This applies only to an end that cannot be proven, and two harmed disks are still needed. No fault, limit or seed has changed. With that change alone, the seed passes with one known limit met.
@@ -790,3 +790,11 @@ Each file lists the changes and their verdicts. Their second and third readers a
 ## A second reading of the changes for heavy loads
 
 - [review-heavy-loads.md](changed-fault-tests/review-heavy-loads.md)
+
+## The feed of changes
+
+- [feed.md](changed-fault-tests/feed.md)
+
+## A second reading of the changes for backends
+
+- [review-backends.md](changed-fault-tests/review-backends.md)

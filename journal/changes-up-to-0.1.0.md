@@ -196,9 +196,9 @@ In `8b5a952`, two plain crashes can lose writes. The lists below have the other 
 - A master that loses a backup while no coordinator can help answers `-TRYAGAIN`, and no longer redirects in a circle.
 - Lowering `initial-nodes` now forms the cluster from the nodes that have already joined.
 - `local up` refuses to overwrite files that are not its own, and `local down` in a copy of a cluster's folder no longer stops the original.
-- One wrong wall clock could delete most keys that have an expiry. Once all nodes and coordinators are upgraded, even before the feature level is raised, keys expire by [the time that most machines agree on](../docs/deploying.md#clocks), and `status`, a metric and the alert `WrongClock` name a clock that disagrees.
+- One wrong wall clock could delete most keys that have an expiry. Once all nodes and coordinators are upgraded, even before the feature level is raised, keys expire by [the time that most machines agree on](../docs/clocks-and-networks.md#clocks), and `status`, a metric and the alert `WrongClock` name a clock that disagrees.
 - After all clocks had been fast, writes through the proxy and the Rust client were refused until that time had really come. `-FORGOTTEN` now [names a time](../docs/commands.md#exactly-once) with which a new request runs.
-- A master whose clocks stood still while it was paused could serve a stale read. The new setting [`confirm-lease`](../docs/deploying.md#machines-that-hide-pauses) prevents that, and is off by default.
+- A master whose clocks stood still while it was paused could serve a stale read. The new setting [`confirm-lease`](../docs/clocks-and-networks.md#machines-that-hide-pauses) prevents that, and is off by default.
 - If all clocks were fast while writes were refused, no key expired until that time had really come.
 - A disk that hung or died under a running node went on counting as a copy, and could stop other masters. It is now noticed within seconds, and its replicas are made anew (feature level 4).
   `status`, `/ready`, the metric `node_disk_failed` and the alert `DiskFailed` show it.
@@ -236,9 +236,9 @@ A cluster can be rolled to this release from `301c64d`. Racks need feature level
 
 ### Added
 
-- [Racks](../docs/deploying.md#racks): each segment is spread over them, and `status` says whether one can be lost.
+- [Racks](../docs/racks.md#racks): each segment is spread over them, and `status` says whether one can be lost.
 - `scatterback generate` makes every machine's files from [one description of the cluster](../docs/deploying.md#setting-up).
-- Users, passwords and certificates are [reloaded without a restart](../docs/operating.md#users-and-certificates).
+- Users, passwords and certificates are [reloaded without a restart](../docs/security.md#users-and-certificates).
 - The coordinators serve [a web page](../docs/operating.md#watching). The metrics have latency histograms and a Grafana dashboard.
 - Through the proxy, pops and moves of lists may span slots, and `CLIENT REPLY` works.
 
@@ -273,7 +273,7 @@ This is the first release, with feature levels 1 and 2. No earlier build can be 
 - [A sidecar proxy](../docs/applications.md#through-the-proxy) lets any Redis client ride out a failure without tuning.
 - [Commands](../docs/commands.md) for sets, sorted sets, lists, streams, bits, blocking pops, Lua scripts, publish and subscribe,
   `DUMP` and `RESTORE`.
-- [Snapshots](../docs/operating.md#snapshots) of a running cluster, which can be restored, as can Redis's RDB files.
+- [Snapshots](../docs/snapshots.md#snapshots) of a running cluster, which can be restored, as can Redis's RDB files.
 - [Rolling upgrades](../docs/compatibility.md), with a feature level that the operator raises afterwards.
 - [`confirm-disks`](../docs/runbook.md#after-a-power-cut) makes a cluster wait for an operator before it
   believes its disks after a power cut.

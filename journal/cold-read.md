@@ -12,7 +12,7 @@ Every contradiction that we resolved was an error in the documents, and none was
 |---|---|---|
 | An argument stated its conclusion, or left out a step. | The search for a log's end did not mention the min open segment, so as written it lost data. Nothing said what stops the old owner in a move, or why a deposed master cannot get a lease from other backups. | [A read](../ARCHITECTURE.md#a-read), [a recovery](../ARCHITECTURE.md#a-recovery) and [a move](../ARCHITECTURE.md#a-move) now give every step. |
 | A statement lacked its condition. | "A member that restarts gives up its log" implied that a power cut wipes the store. | The [rule](../docs/rules.md#store-never-goes-back) has a case with a quorum, and one without. |
-| A limit did not say what the client gets. | "Writes are refused" could mean an error, a hang or a closed connection. | Each [limit](../docs/guarantees.md#limits) names its reply. |
+| A limit did not say what the client gets. | "Writes are refused" could mean an error, a hang or a closed connection. | Each [limit](../docs/limits.md#limits) names its reply. |
 | A destructive procedure could not be followed. | Repairing the store began with "find a member that had the later state", without saying how, and then emptied the other four. | [The procedure](../docs/runbook.md#the-store-has-gone-back) first saves all five logs, says how to choose one, and can be repeated. |
 | A figure was out of date. | One limit covered the last 2.4 s of writes, but backups had since begun to sync every 24 s. | The limit then said 24 s. It has since been [closed](bugs/misplaced-entries.md). |
 | A word had two meanings, or none yet. | "Fault" meant both an injected failure and a bug. "Any key answers" was read as "the first key answers". | Bugs are called bugs, and summaries say what their figures measure. |

@@ -29,7 +29,7 @@ not. Nothing on their disks tells these cases apart, so we had to choose.
 | wait 5 s for the silent, then start the best three | goes on 5 s later | is safe if at least four return in time | **chosen** |
 
 What remains takes three faults at once: one member that held a commit returns with an old disk, and the other two that
-held it stay away. [The guarantees](../docs/guarantees.md#store-loses-a-commit) state that limit (rule:
+held it stay away. [The guarantees](../docs/limits.md#store-loses-a-commit) state that limit (rule:
 store-never-goes-back). The coordinators are a second guard against it, as a later section describes.
 
 We dropped two other ideas on paper.

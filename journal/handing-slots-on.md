@@ -40,7 +40,7 @@ replaced that way of serving keys early.
 At first, slots were handed on only once, which kept them from going round a full cluster for ever. Since f22bcdb they
 can be handed on several times, and no source of a slot can become its new owner. [whole-slots.md](whole-slots.md) and
 [full-memory.md](full-memory.md) have later changes. If no master can take the slots, they stay unavailable until
-somebody makes room or mends the link, and [the guarantees](../docs/guarantees.md#no-room-to-take-over) state that
+somebody makes room or mends the link, and [the guarantees](../docs/limits.md#no-room-to-take-over) state that
 limit.
 
 ## How it was checked

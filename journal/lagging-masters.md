@@ -64,14 +64,14 @@ We did not give fields dates of their own. A filter of recent fields in each col
 
 After a correction backwards of up to 100 ms, the time that commands see stood still, so that none saw a time twice. A leap of 90 ms therefore ended lifetimes that much early, even after the jurors had shown it. It now stands still only for 1 ms. An expiry is a write, so no key returns.
 
-One window is left: a leap between the jurors' answers and the run of the request that they confirm. The master sees the same as when those answers were delayed, and the key has really expired. To close it, a request would have to run by the time of its confirmation, which a blocked or long one cannot.
+One window is left: a leap between the jurors' answers and the run of the request that they confirm. The master sees the same as when those answers were delayed, and the key has really expired. To close it, a request would have to run by the time of its confirmation, which a blocked or long one cannot. That was a wrong guess, and [the window is closed](confirmed-expiries.md).
 
 The two minutes after a step back and nodes' clocks that differ by over a round trip stay as they are. We read their pairs of histories again, in [dated-deadlines.md](dated-deadlines.md#the-two-minutes) and [clocks-that-lag.md](clocks-that-lag.md#what-no-server-can-tell-apart), and found no way to tell either apart.
 
 ## A waiter whose key has got another type
 
 A proxy sends a blocked command again after a minute or a failover, and the node took that for a new one. The proxy now says so, if a node has answered nil or has had the command for 2 s.
-The time that the client has waited would not do, since it may have waited in an outage without ever being run, and `-WRONGTYPE` is then right. After a failover within the first 2 s it still gets that error, as if it had been sent a little later.
+The time that the client has waited would not do, since it may have waited in an outage without ever being run, and `-WRONGTYPE` is then right. After a failover within the first 2 s it still gets that error, as if it had been sent a little later. [The node now tells the proxy](bugs/waiter-gets-wrongtype.md#within-one-slot).
 
 ## On real processes
 

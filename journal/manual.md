@@ -30,6 +30,19 @@ The script cannot find a dropped sentence that has neither a name nor a number.
 
 We expected to label the figures as those of release 0.1.0. But the measurements that this repository's commands had made were all of earlier commits, so the first version of [docs/figures.md](../docs/figures.md) had to say that. `scripts/figures` now repeats the README's table in one command.
 
+## The second cut
+
+By 0.6.0 the known issues had grown to 20 kB of 79 entries, and the changelog to 57 kB. The aim was 110 kB for the users' pages.
+
+| option | verdict |
+|---|---|
+| Cut sentences until the sum is 110 kB. | The pages had few words to spare, so each cut lost a limit or a remedy. We did this only for what concerns levels at which the program no longer runs. |
+| Give users only the bugs that one fault can bring, as symptom, trigger and remedy. | Taken: 4.6 kB. The full list is now [written once](../testing/expected-failures.md), beside the tests, and the generator of its table is gone. |
+| Move thresholds to the internals, and give each topic its own page. | Taken. It makes no byte vanish, but deploying fell from 27 to 13 kB, and the guarantees from 24 to 17. |
+| Keep only the upgrade steps of old releases. | Taken. [The rest](changes-up-to-0.5.0.md) is history. |
+
+**The aim is missed.** Six new features brought their own pages, and [the bars](bars-of-0.6.0.md) have the sum.
+
 ## A trial by a newcomer
 
 A model that had seen only the README, the changelog, `docs/`, `examples/`, `deploy/` and the program's output played an operator who knows Redis. It used d41011e2, and 72ec694d as release 0.1.0, and read the source only afterwards.

@@ -41,6 +41,25 @@ Through the proxy, the line stands in its links, where a node cannot see who has
 A request is dropped only if its client is known to have waited 100 ms, 64 or more are waiting, and it waits for its turn, the backups or the cleaner. So neither a recovery nor a client that closes at once loses a write to this.
 The price is that a client which writes, sleeps and closes without reading loses that write in an overload. A turn in line costs one more comparison.
 
+## Why the exception stays
+
+We asked again whether a write that was given up could still run unless it has a rival, as [the rule](abandoned-writes.md) says. This is reasoned, and nothing was built.
+
+| one history | the other |
+|---|---|
+| A client sends a write, times out, closes, and sends it again. | A client sends a write, does something else for as long, and closes. It wanted no reply. |
+
+The server sees the same. To serve the second it must run the first's write too, and such clients offer a write for every timeout whether or not any is served. Above its capacity a server must therefore leave some writes out, or keep a line that grows without bound.
+
+| option | against |
+|---|---|
+| Keep them in line. | That is the collapse above. |
+| Refuse with an error before the client can give up. | The second client never reads that, so it loses the same write. Patient clients would get errors too. |
+| Take no more connections. | A client has sent its write before it is accepted. |
+| Put them aside, and run them when there is time. The dates would protect later writes. | It would save them only in a short burst, since memory and dates end. Each second at twice the peak leaves a second of work, mostly writes that were already sent again, so counters would count twice long after their clients had gone on. And the order at one door would be lost. |
+
+So this is one more pair of histories that no server can tell apart, and it arises only in an overload. A client that closes at once is not affected.
+
 ## With both parts, on a quiet machine
 
 These are three runs of b3f38d79 on 32 cores, with real syncs: eight nodes, one proxy, and `--peak-seconds 1`. The host withheld 10, 29 and 2 s of processor time from them. Each cell has the median and the range.

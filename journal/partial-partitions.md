@@ -44,4 +44,4 @@ We weighed three designs, and built only the last.
 
 If a link breaks while a move is under way, the slots are [handed on](handing-slots-on.md) to another master. That
 master needs the logs of all earlier owners, so across a clean split no new owner can succeed, and the slots wait until
-the link is mended. [The guarantees](../docs/guarantees.md#no-room-to-take-over) state this limit.
+the link is mended. [The guarantees](../docs/limits.md#no-room-to-take-over) state this limit.

@@ -70,4 +70,4 @@ taken for such an outage.
 - When `status` says whether the copies would survive a rack, it counts the segments of live masters. It does not count
   a dead master's log that is still being recovered.
 - The full-size simulation has no racks, so our figures for a rack of 1.2 TB are
-  [arithmetic](../docs/deploying.md#racks).
+  [arithmetic](../docs/racks.md#racks).

@@ -69,3 +69,8 @@ buffer as it sends it, and ends by itself.
 [Scripts](../testing/sim/tests/simulation/restarts.rs) fail or stop each party at each of six steps, damage and repeat
 images, and change the disk under a keeper. The random seeds read images too. [Tests of real
 processes](../crates/scatterback/tests/real/woken.rs) count the disks' bytes, and roll a cluster under traffic.
+
+## A keeper that starts late
+
+A keeper is a fork, and has the node's sockets until it first runs. On a busy machine that came after the node's end, and a test found the node's UDP port still taken. The node now waits until its keeper has closed them.
+With the keeper delayed by 0.7 s, that test failed before the change and passed after it.

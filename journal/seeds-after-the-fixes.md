@@ -49,10 +49,28 @@ On a busy machine, a second of one core ran about 2.3 storms, wide or not, 7 qui
 - **42001172, 2000002001989 and 2000001002681:** no coordinator took over, because it waited for `confirm-disks` and the simulated operator never gave it. In the first, all five disks had been wiped, and the operator judged by a map that seems to have been behind the store.
   In the others, the coordinator had failed while the cluster was forming, so that most nodes had never heard of it. A new cluster could thus need `confirm-disks`, since its nodes looked like ones that had lost their disks. [That is fixed](bugs/store-loses-a-commit.md), unless the nodes restart too.
   Since `69ef5b0` the simulated operator asks the coordinators what they wait for, and no later seed has failed in this way.
-- **2000009000299,** in the trial with two sources below: a log's end could not be proven after two of its head's three disks had been harmed and all power was lost. That is [a stated limit](../docs/guarantees.md#end-cannot-be-proven), but the simulator did not excuse it.
+- **2000009000299,** in the trial with two sources below: a log's end could not be proven after two of its head's three disks had been harmed and all power was lost. That is [a stated limit](../docs/limits.md#end-cannot-be-proven), but the simulator did not excuse it.
   One of the two disks had its journal damaged just before the head was opened, and `is_known_limit` counted only harm from the opening on. [That check is corrected](changed-fault-tests.md#a-journal-that-was-damaged-before-a-head-was-opened).
 - **71000513:** [a slot outgrew every node while it moved](bugs/slot-outgrows-its-move.md). It is fixed.
 - **3000081051211:** [a backup kept the file of an empty head](bugs/abandoned-head-kept.md). It is fixed.
+
+- **2000101000512,** soon after `812454fc`: [a new cluster took its date from one wrong clock](bugs/first-era-from-a-few.md). It is fixed.
+- **2910 and 4357 of `e6c1d834`** [had no proven end](lagging-masters.md#the-sweeps). We replayed both there, and read their traces. Neither gave a wrong answer: the keys were refused.
+  - In 2910, both spares of the head had lost their disks' contents in an earlier power cut, and the master named them all the same. A backup's disk then went back, so three jurors could show nothing. That is the open issue of juries that count on a lost disk.
+  - In 4357, a head without writes had one backup, whose machine was destroyed. The master had joined again with its own disk, which shows that its old log is dead. But `is_fenced` believes that only beside an answer from the backup's address.
+    Succession alone should do. We did not change it, because it loosens a fence and needs the model first. It is listed as open.
+
+## What an accepted loss excused
+
+A storm may leave a log incomplete for good, and the simulated operator then accepts the loss. In 750 storms that happened to 357 logs, and 63 of those met a known limit. We read what each story stops checking then.
+
+| story | before | now |
+|---|---|---|
+| plain keys | Only the lost slots' keys, and only from when older values are served. | The same. |
+| trades | Everything, even answers from before the loss. | All answers until the first acceptance are checked. Later ones still are not. |
+| proxies | Everything, even keys of other slots. | Keys that were never written with a lost slot get every check. The others may lack a write, but show none twice, and none that was refused. |
+
+The wider excuses had hidden nothing that we could find. With the new checks, 2,750 storms passed, and so did 3,500 wide quiet stories and the suite's other seeds.
 
 ## What else was tried
 

@@ -20,7 +20,7 @@ are dismissed. Where a row links to a bug, that file says how it was shown and t
 | A read-only user who is promoted has its scripts sent without `ONCE`. | [Fixed](bugs/script-twice.md). |
 | A script's own `MOVED` can redirect the Rust client. | [Fixed](bugs/script-error.md). |
 | `CONFIG SET` and `SCRIPT FLUSH` can run again late. | [Fixed](bugs/late-flush.md). |
-| The table of roles omits that an operator may raise the feature level. | [The table](../docs/deploying.md#security) now says so. |
+| The table of roles omits that an operator may raise the feature level. | [The table](../docs/security.md#security) now says so. |
 | A fix of the failback must not reset `inherited_up_to`. | Dismissed: [the fix](bugs/failback-lost-write.md) does not. |
 | A proxy that feels stale adopts older maps. | Dismissed, by reading. It does so on purpose after 5 s without a confirmation, to follow a cluster that was made anew. Nodes refuse slots that are not theirs, and any newer map replaces the old one. It [no longer feels stale without cause](bugs/never-ready.md). |
 | Files are opened by path, but the folder's lock and syncs use its first handle. | Confirmed on real processes, and [fixed](bugs/folder-mounted-over.md). An empty file system, or a copy, was mounted over the folders of two or of all five running nodes, which then took writes and were killed. In 16 runs no answer was wrong. With two nodes every key was served. With all five, keys were mostly unavailable, since each log was split between two file systems. |

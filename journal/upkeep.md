@@ -3,6 +3,8 @@
 **Summary.** An idle master sends beats in place of renewals, questions are repeated patiently and answered without a turn, and nodes in a crowd no longer feed an overload by leaving heads.
 With 1,000 nodes on 32 cores, keys are back within 0.5 s in the best runs. **But only two runs of sixteen, on five builds, kept the promise**, and a stock client's read still takes 2.6 times as long as Valkey's.
 
+[Later work](crowded-machine.md) found the causes of most of both.
+
 All timings are from a virtual machine of 32 EPYC cores that ran nothing else, unless they say otherwise. Its speed differs from one hour to the next, so single runs show only large effects.
 
 ## The problem

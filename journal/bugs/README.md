@@ -19,6 +19,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [documents-disagree](documents-disagree.md): The documents disagreed in 18 places
 - [ends-needlessly-unproven](ends-needlessly-unproven.md): In three cases a log's end stayed unproven although the disks showed it
 - [failing-member-takes-every-turn](failing-member-takes-every-turn.md): A member of the store with a full disk kept sound ones out
+- [first-era-from-a-few](first-era-from-a-few.md): A new cluster took its date from one wrong clock
 - [flaky-disk-counts](flaky-disk-counts.md): A disk that failed only some of its operations counted as a copy in between
 - [flood-without-login](flood-without-login.md): A flood of connections without a login kept users out, and got a node declared dead
 - [full-disks-refuse-deletes](full-disks-refuse-deletes.md): With full disks even deletes were refused

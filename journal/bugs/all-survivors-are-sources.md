@@ -14,7 +14,7 @@ Once each of its segments has three copies, it is declared dead, which freezes n
 **Tests.** `slots_that_every_survivor_has_handed_on_get_an_owner_and_no_other_key_freezes`, and `slots_that_every_survivor_has_handed_on_do_not_hold_up_their_owners_others`.
 
 **Cost.** The slots wait until one node's data has moved, which takes longer than 2 s unless there is little. The history shows a death of that node. If the others lack twice the room for its data, or fewer than four machines are left, the slots
-still wait for another node, as under [`no-room-to-take-over`](../../docs/guarantees.md#no-room-to-take-over).
+still wait for another node, as under [`no-room-to-take-over`](../../docs/limits.md#no-room-to-take-over).
 
 **What remains.** Both waits break the promise of 2 s. `known_bug_slots_that_every_survivor_has_handed_on_freeze_for_over_2_s` and `known_bug_slots_that_the_last_three_machines_have_handed_on_get_no_owner` show them.
 

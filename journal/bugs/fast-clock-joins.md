@@ -7,7 +7,7 @@ more. About 18,000 of 20,000 keys with an hour to live were gone, and `status` s
 
 **The cause.** Each node set deadlines and expired keys by its own wall clock.
 
-**The fix.** Nodes go by [the cluster's time](../../docs/deploying.md#clocks) (rule: clocks-are-outvoted). The coordinator asks each node for its clock once in a heartbeat, discards readings that took over a second, and
+**The fix.** Nodes go by [the cluster's time](../../docs/clocks-and-networks.md#clocks) (rule: clocks-are-outvoted). The coordinator asks each node for its clock once in a heartbeat, discards readings that took over a second, and
 takes the median if more than half of the machines are within 2 s of it. Without such a majority it keeps the last time that had one, and a new coordinator learns that from the nodes. A node that disagrees is told the time, and adds the
 difference to its own clock. A node sees a jump of its wall clock against its monotonic one, takes it off again in the same turn, and has the coordinator look. A new incarnation makes no use of its lease until it has been told the time.
 `status`, the metric `scatterback_clock_ahead_seconds` and the alert `WrongClock` name the clock.

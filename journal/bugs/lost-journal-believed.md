@@ -13,7 +13,7 @@ A record with one flipped bit is mended from its checksum, because `power_is_los
 Since the journal now outlasts a start that is refused, the heads' versions are checked before it is replayed into them.
 
 Damage to more than [one bit](last-journal-record.md) of the last record of a pass, or to all of a pass's number, still cannot be told from a torn write. Such a disk has gone back a moment, which is why restarted disks await confirmation.
-That damage is outside [the assumption](../../docs/guarantees.md#the-fault-model) that a disk keeps what it has synced. It loses writes only within the limit [`disks-await-confirmation`](../../docs/guarantees.md#disks-await-confirmation), when an operator has vouched for such disks.
+That damage is outside [the assumption](../../docs/guarantees.md#the-fault-model) that a disk keeps what it has synced. It loses writes only within the limit [`disks-await-confirmation`](../../docs/limits.md#disks-await-confirmation), when an operator has vouched for such disks.
 
 **Tests.** `crates/backup/tests/backup/restarts.rs`, and the unit tests in `journal.rs`.
 

@@ -6,7 +6,7 @@
 
 **The cause.** The master judges its lease by its own monotonic clock. Nothing on its machine shows that time has passed, and the request may be the first thing that reaches it. So only a message from elsewhere can tell it.
 
-**The fix** is the setting [`confirm-lease`](../../docs/deploying.md#machines-that-hide-pauses). Each request is stamped with a time that no message to the backups has carried yet, and is held until the lease runs from that time or later.
+**The fix** is the setting [`confirm-lease`](../../docs/clocks-and-networks.md#machines-that-hide-pauses). Each request is stamped with a time that no message to the backups has carried yet, and is held until the lease runs from that time or later.
 A backup that has answered then had not sealed the log when the request arrived, so no new owner had answered either. One renewal in each turn serves all the requests of that turn. Writes are held too, since one that changes nothing is a read.
 
 **The tests.** `a_master_that_confirms_its_lease_serves_no_stale_read_after_a_hidden_pause` pauses the master at each step of its turn, and one random seed in 13 has the setting on.

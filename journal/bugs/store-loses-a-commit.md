@@ -6,7 +6,7 @@
 
 **The cause.** Nodes wrote the store's counter to disk only every 6.4 s, and a coordinator trusted the store after 3.2 s however few nodes had answered.
 
-**The fix.** A master sends its backups the counter that its writes rely on, and saves no write until all three have it on disk. A backup writes it in the same batch as the records, to a second sector of its identity file. A new coordinator takes over only when fewer than three machines are silent, or on an operator's word. [The guarantees](../../docs/guarantees.md#store-loses-a-commit) list the further faults that it would take to hide such a loss.
+**The fix.** A master sends its backups the counter that its writes rely on, and saves no write until all three have it on disk. A backup writes it in the same batch as the records, to a second sector of its identity file. A new coordinator takes over only when fewer than three machines are silent, or on an operator's word. [The guarantees](../../docs/limits.md#store-loses-a-commit) list the further faults that it would take to hide such a loss.
 
 **The tests.** `no_write_is_saved_before_disks_remember_the_stores_state` is the case that showed it. `one_sound_disk_that_knows_better_is_enough_to_refuse_an_old_store` fails with the mutant `SaveBeforeCounterIsHeld`. `a_store_is_not_trusted_while_three_machines_are_silent` shows the wait and its end.
 

@@ -9,7 +9,7 @@
 | `known_bug_a_tombstone_outlasts_a_key_that_its_transaction_made` | Replaced by `a_loss_of_the_key_that_a_transaction_made_looks_like_its_later_deletion`. | It is no fix. What survives is the same as after a later `DEL`, where that answer is right. A check could withhold the deleted key in both cases, but only while the tombstone exists, so nothing more could be promised. |
 | `known_bug_a_transaction_from_below_feature_level_4_is_left_half_applied` | Deleted. | It is no fix. `a_copied_entry_tells_whether_it_was_part_of_a_transaction_only_from_level_4_on` shows that those entries do not have the information. |
 
-The last three now stand in [the guarantees](../../docs/guarantees.md#accepted-loss).
+The last three now stand in [the guarantees](../../docs/limits.md#accepted-loss).
 
 ## Review
 

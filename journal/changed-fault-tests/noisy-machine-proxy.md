@@ -80,7 +80,7 @@ A model that had not written the changes checked those [with single threads held
 
 | test | was it wrong? | verdict |
 |---|---|---|
-| `a_clients_own_once_runs_once_through_any_proxy` | **No.** Nothing had changed its key since the `WATCH`. | **Weaker. It avoids a real bug**, which is now a [known issue](../../docs/known-issues.md#a-request-can-be-refused-needlessly) and still lacks an expected failure. Only the old test fails if the node's clock is read 100 ms too early. Both fail if the proxy drops the name of every `ONCE`, or only of a watched one. |
+| `a_clients_own_once_runs_once_through_any_proxy` | **No.** Nothing had changed its key since the `WATCH`. | **Weaker. It avoids a real bug**, which is now a [known issue](../../testing/expected-failures.md#a-request-can-be-refused-needlessly) and still lacks an expected failure. Only the old test fails if the node's clock is read 100 ms too early. Both fail if the proxy drops the name of every `ONCE`, or only of a watched one. |
 | `on_a_contested_key_it_is_refused_only_until_it_has_taken_a_reply` | **No.** It met the gap, which is a known issue. | **Weaker.** It allows a gap of 200 ms, so only the old test fails with that early clock. Both fail if a reply that was taken counts for nothing. |
 | The two of a loader that ends its input at once | **No.** They met a known issue. | **Weaker.** They leave out every scene with a repeated packet, for whatever cause. With `APPEND`, old and new fail if a loader that has ended in time gets no excuse. |
 | `nor_does_a_pipeline_whose_close_got_stuck_while_the_proxy_was_paused` | Yes. A client that stalls before its close has waited. | As strict. Both fail if the proxy trusts a full socket, or takes every close for one after a wait. |

@@ -51,6 +51,20 @@ func (s *scene) startMessages() {
 	}
 	s.publish(s.proxies[1], 10*time.Millisecond, true)
 	s.keepSubscribed(s.proxies[0], true)
+	if s.tells {
+		s.worker(proxied, 30*time.Millisecond, (*client).publishAcrossSlots)
+	}
+}
+
+func (c *client) publishAcrossSlots() {
+	const body = "redis.call('SET', KEYS[1], 1, 'PX', 500) redis.call('SET', KEYS[2], 1, 'PX', 500) redis.call('SPUBLISH', ARGV[1], ARGV[2]) return 1"
+	first, _ := c.otherKey("sharded")
+	second, _ := c.otherKey("sharded")
+	from, text := now(), fmt.Sprint("p/", c.unique(), " 0 ", unixMilli(now()))
+	r := c.raw(c.fixed, "EVAL", body, "2", first, second, channels[c.rng.IntN(len(channels))], text)
+	if c.expect(!r.isError("ERR", "CROSSSLOT"), "P161", "a script across slots could not SPUBLISH: %s", r.text); r.kind == ':' {
+		c.confirm(publication{stretch{from, now()}, text, true}, c.proxies...)
+	}
 }
 
 // confirm notes a message that every subscriber must get, unless the last release has had a part in it.

@@ -108,7 +108,7 @@ func (s *scene) startTraders() {
 		f := families[i%len(families)]
 		t.groups = append(t.groups, s.newGroup(f, s.busySlot(), f.sizes[s.rng.IntN(len(f.sizes))]))
 		s.spreadOut(t.groups[i])
-		t.groups[i].isTied = s.name == "cuts" && ties[f.kind] != nil
+		t.groups[i].isTied = (s.name == "cuts" || s.name == "copies") && ties[f.kind] != nil
 	}
 	s.startValues()
 	for range 18 {

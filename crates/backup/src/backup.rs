@@ -99,7 +99,8 @@ impl Backup {
             inventories: Inventories::new(timing.inventory()),
             is_turn_of_copies: false,
             housekeeping: Housekeeping::new(&config),
-            scheduler: Scheduler::new(config.disk_rate, config.disk_seek),
+            scheduler: Scheduler::new(config.disk_rate, config.disk_seek)
+                .in_crowd(config.is_crowded),
             unwanted_notes: Vec::new(),
             config,
         }

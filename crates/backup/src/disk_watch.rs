@@ -33,9 +33,13 @@ const SYNCS_PER_RECOVERY: u32 = 16;
 const RELAPSES_MAX: usize = 4;
 /// They are forgotten after so many good probes in a row. No disk needs more to count again.
 const PROBES_TO_FORGET: u32 = 64;
+/// A disk that a crowd shares can be busy for many seconds. Probes add to that, and the copies that follow a verdict
+/// go to the same disk. So its ticks are this many times as long (journal/crowded-machine.md).
+const CROWDED_TICK: u32 = 8;
 
 #[derive(Default)]
 pub struct DiskWatch {
+    pub is_crowded: bool,
     jobs: BTreeMap<DiskLane, Job>,
     next_tick: Time,
     ticks_since_sync: u32,
@@ -153,7 +157,7 @@ impl DiskWatch {
         if now < self.next_tick {
             return None;
         }
-        self.next_tick = now + timing.disk_watch();
+        self.next_tick = now + timing.disk_watch() * if self.is_crowded { CROWDED_TICK } else { 1 };
         self.ticks_since_sync = self.ticks_since_sync.saturating_add(1);
         self.jobs.values_mut().for_each(|job| job.ticks += 1);
         let is_hung = |(&lane, job): (&DiskLane, &Job)| {
@@ -423,6 +427,17 @@ mod tests {
         watch.started(at(0), &DiskJob { lane, ops });
         assert_eq!(run(&mut watch, 0..30_000, 0, |_| None), [false]);
         assert_eq!(run(&mut watch, 30_000..90_000, 0, |_| None), [false, true]);
+    }
+
+    #[test]
+    fn a_disk_that_a_crowd_shares_may_be_busy_for_longer() {
+        for (took_ms, verdicts) in [(20_000, &[false][..]), (90_000, &[false, true])] {
+            let mut watch = DiskWatch {
+                is_crowded: true,
+                ..DiskWatch::default()
+            };
+            assert_eq!(run(&mut watch, 0..60_000, took_ms, |_| None), verdicts);
+        }
     }
 
     #[test]

@@ -76,4 +76,6 @@ pub struct Config {
     pub notes: EarlierNotes,
     /// The time to aim for in which every replica is read and checked once.
     pub scrub_interval: Duration,
+    /// Hundreds of other nodes use the same disk.
+    pub is_crowded: bool,
 }

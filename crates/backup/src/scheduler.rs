@@ -108,6 +108,11 @@ impl Scheduler {
         }
     }
 
+    pub fn in_crowd(mut self, is_crowded: bool) -> Scheduler {
+        self.watch.is_crowded = is_crowded;
+        self
+    }
+
     pub fn rate(&self) -> u64 {
         self.rate
     }

@@ -9,6 +9,9 @@ use scatterback_spec::{Command as Entry, Does, Trait};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+/// A request across slots with more is packed into one argument, which a node parses away from its serving thread.
+const UNPACKED_WORDS_MAX: usize = 1 << 16;
+
 /// A command with its arguments. Its constructor says where it goes, and whether it may be repeated
 /// freely.
 #[derive(Clone, Debug)]
@@ -107,7 +110,7 @@ impl Command {
             all.word_count += command.word_count;
         }
         // A transaction may have more words than one request.
-        if all.word_count > scatterback_resp::parser::ARGUMENTS_MAX / 2 {
+        if all.word_count > UNPACKED_WORDS_MAX {
             let rest = &all.words[front.words.len()..];
             all = front.arg("PACKED").arg(rest);
         }

@@ -146,7 +146,10 @@ pub(crate) async fn ask(
     let (mut parser, mut bytes, mut replies) = (Parser::default(), BytesMut::new(), Vec::new());
     while replies.len() < count {
         match parser.next(&mut bytes)? {
-            Some(Reply::Error(text)) if text.starts_with("LOADING ") => {
+            Some(Reply::Error(text))
+                if text.starts_with("LOADING ")
+                    || replies.len() + 1 < count && is_passing(&text) =>
+            {
                 return Err(io::Error::other(text));
             }
             Some(Reply::Error(text)) if replies.len() + 1 < count => return Err(denied(text)),
@@ -158,6 +161,14 @@ pub(crate) async fn ask(
         }
     }
     Ok(replies)
+}
+
+/// A node that cannot show that its users are the newest lets none of those in.
+fn is_passing(refusal: &str) -> bool {
+    matches!(
+        crate::retry::error_of(refusal.into()),
+        crate::Error::NoEffect(_)
+    )
 }
 
 /// The result of whichever attempt ends first. Earlier ones go on, since the network may be merely

@@ -28,6 +28,8 @@ pub struct Map {
     pub last_delivery: Duration,
     /// The cluster's feature level, or 0 if a node of release 0.5.0 has answered.
     pub level: u16,
+    /// That of the cluster's functions, settings and users. It is 0 below feature level 12.
+    pub revision: i64,
     nodes: Vec<Node>,
     processes: Vec<u32>,
     /// For each node, numbers that stand for its rack and its machine.
@@ -45,6 +47,7 @@ impl Map {
             last_delivery: LAST_DELIVERY_DEFAULT,
             nodes: Vec::new(),
             level: 0,
+            revision: 0,
             processes: Vec::new(),
             places: Vec::new(),
             owners: vec![None; SLOT_COUNT],
@@ -84,6 +87,7 @@ impl Map {
             last_delivery: ms.map_or(LAST_DELIVERY_DEFAULT, |it| Duration::from_millis(it.into())),
             nodes,
             level: level.and_then(|it| it.try_into().ok()).unwrap_or(0),
+            revision: fields.next().and_then(frames::integer).unwrap_or(0),
             processes,
             places: places.as_chunks().0.to_vec(),
             owners,

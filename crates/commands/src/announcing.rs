@@ -42,6 +42,11 @@ pub(crate) fn announce(log: &mut Log, slot: Slot, commit: u64, shared: &mut Shar
     shared.new_keys.lose_track();
     let wanted =
         shared.watches.keys().len() + shared.waiters.keys() + shared.waiters.bells.keys().len();
+    let wanted = if shared.tracking.is_on() {
+        usize::MAX
+    } else {
+        wanted
+    };
     let staged = log.intent_count(slot, commit);
     if staged.min(wanted) > KEYS_AT_ONCE {
         shared.announcements.0.push(Announcement {
@@ -60,7 +65,7 @@ pub(crate) fn announce(log: &mut Log, slot: Slot, commit: u64, shared: &mut Shar
             .filter(|it| it.commit == commit)
             .collect(),
     };
-    tell(intents, shared);
+    tell(intents, (slot, log), shared);
     staged.min(wanted)
 }
 
@@ -70,12 +75,20 @@ pub fn go_on(log: &Log, shared: &mut Shared) {
     if let Some(it) = shared.announcements.0.last_mut() {
         let some = it.left.saturating_sub(KEYS_A_TURN)..it.left;
         it.left = some.start;
-        tell(log.intents(it.slot, it.commit, some), shared);
+        tell(
+            log.intents(it.slot, it.commit, some),
+            (it.slot, log),
+            shared,
+        );
         shared.announcements.0.pop_if(|it| it.left == 0);
     }
 }
 
-fn tell(intents: Vec<Intent>, shared: &mut Shared) {
+fn tell(intents: Vec<Intent>, (slot, log): (Slot, &Log), shared: &mut Shared) {
+    if shared.tracking.is_on() {
+        let keys = intents.iter().map(|it| it.current(true).key);
+        shared.tracking.note(slot, keys, log.last_seq(), None);
+    }
     for intent in intents {
         let writes = [intent.current(true).into()];
         shared.watches.note(&writes);

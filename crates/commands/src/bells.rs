@@ -68,6 +68,10 @@ impl Bells {
         }
     }
 
+    pub fn has(&self, client: ClientId) -> bool {
+        self.by_client.get(&client).is_some_and(|it| !it.is_empty())
+    }
+
     pub fn end_all(&mut self, client: ClientId) {
         self.rung.remove(&client);
         for key in self.by_client.remove(&client).unwrap_or_default() {

@@ -19,7 +19,7 @@ use crate::request::{Call, Request, late};
 use crate::session::Session;
 use crate::view::LOOKUP_WORK;
 pub use scatterback_datatypes::blocking::Attempt;
-use scatterback_datatypes::blocking::{Owed, Stock};
+use scatterback_datatypes::blocking::{Owed, Stock, UNBLOCKED};
 use scatterback_datatypes::streams::deliveries;
 use scatterback_keyspace::collection::{Collection, Type};
 use scatterback_keyspace::stream::{self};
@@ -38,6 +38,8 @@ use std::time::Duration;
 
 /// How often the slots of blocked clients are checked for having left.
 const SLOT_CHECK_PERIOD: Duration = Duration::from_millis(20);
+/// A proxy is told that its request has blocked only after this long, so that a busy queue pays nothing for it.
+const NOTICE_AFTER: Duration = Duration::from_millis(10);
 /// A longer timeout is taken as none.
 const TIMEOUT_MAX: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
 /// What a key that is waited for takes beyond its three copies. Most of it is its line of clients.
@@ -56,10 +58,21 @@ pub struct Wait {
     /// The proxy that has its client, if any.
     door: Option<Door>,
     taking: Option<Taking>,
+    notice: Option<Notice>,
     /// The ids that it has noted for `$` may be those of entries up to this one.
     pub ids_as_of: Seq,
+    /// A reader of the feed waits for any record after this one.
+    feed_seen: Option<Seq>,
     /// The memory that it takes, here and in [`Waiters`].
     pub footprint: usize,
+}
+
+/// Tells a proxy that its request has found nothing. That shows the keys as a reply does, and so waits like one.
+#[derive(Clone, Copy)]
+struct Notice {
+    due: Time,
+    confirmed_by: Time,
+    shown: Seq,
 }
 
 /// How a waiter takes from its key.
@@ -101,6 +114,8 @@ pub struct Proxied {
     pub waited: Duration,
     /// One of those is known to have found nothing.
     pub has_blocked: bool,
+    /// The proxy wants to be told when this one has.
+    pub wants_notice: bool,
 }
 
 /// The blocked clients, and which of them should be run again.
@@ -114,12 +129,16 @@ pub struct Waiters {
     by_deadline: BTreeSet<(Time, ClientId)>,
     /// The last `CLIENT WAITER` of each connection.
     pub(crate) announced: BTreeMap<ClientId, Proxied>,
+    /// The oldest first, each with the count in its waiter's ticket.
+    notices: VecDeque<(ClientId, u64, Notice)>,
     offers: Offers,
     by_slot: BTreeMap<(Slot, Option<AssignmentId>), BTreeSet<ClientId>>,
     /// The keys that were written and are being offered to their clients.
     written: VecDeque<Vec<u8>>,
     /// The tickets of waits that have ended, with the keys in whose lines they still are.
     ended: Vec<(Ticket, Vec<Vec<u8>>)>,
+    /// See [`Wait::feed_seen`].
+    feed_readers: BTreeMap<ClientId, Seq>,
     last_ticket: u64,
     next_slot_check: Time,
 }
@@ -220,7 +239,9 @@ pub fn run<'a>(
                 since: proxied.map_or(now, |it| earlier(now, it.waited)),
                 door,
                 taking: Taking::of(command, args),
+                notice: None,
                 ids_as_of,
+                feed_seen: None,
                 footprint: (blocked.keys.iter())
                     .map(|key| KEY_OVERHEAD_BYTES + 3 * key.len())
                     .chain(group.map(<[u8]>::len))
@@ -228,8 +249,47 @@ pub fn run<'a>(
             })
         });
         wait.assignment = request.host.log().assignment(slot);
+        wait.notice = proxied.filter(|it| it.wants_notice).map(|_| Notice {
+            due: now + NOTICE_AFTER,
+            confirmed_by: request.host.next_ticket(),
+            shown: request.host.log().last_seq(),
+        });
     }
     outcome
+}
+
+/// For a reader of the feed that has found nothing. It blocks unless its time is up.
+pub fn await_feed(request: &mut Request, slot: Slot, timeout: Option<Duration>) -> Outcome {
+    request.tally.may_block = true;
+    let (now, log) = (request.clock.now, request.host.log());
+    let wait = request.session.front.wait.get_or_insert_with(|| {
+        let (timeout, keys, last_ids) = (timeout.filter(|&it| it < TIMEOUT_MAX), vec![], vec![]);
+        Box::new(Wait {
+            slot,
+            assignment: None,
+            until: timeout.map_or(Time::NEVER, |timeout| now + timeout),
+            ends_with_error: false,
+            blocked: Box::new(Blocked {
+                keys,
+                timeout,
+                last_ids,
+            }),
+            group: None,
+            since: now,
+            door: None,
+            taking: None,
+            ids_as_of: Seq(0),
+            feed_seen: None,
+            notice: None,
+            footprint: KEY_OVERHEAD_BYTES,
+        })
+    });
+    (wait.assignment, wait.feed_seen) = (log.assignment(slot), Some(log.last_seq()));
+    match wait.until <= now {
+        _ if wait.ends_with_error => Err(UNBLOCKED),
+        true => Ok(()),
+        false => Err(Stop::Blocked(wait.blocked.clone())),
+    }
 }
 
 /// Whether all that the command could take has been offered to others. If not, a proxy's waiter gets an offer.
@@ -369,10 +429,11 @@ impl Waiters {
     pub fn add(&mut self, client: ClientId, wait: &Wait) {
         let place = (wait.slot, wait.assignment);
         let known = self.by_client.get(&client);
-        if known.is_some_and(|waiter| waiter.place == place) {
+        if known.is_some_and(|waiter| waiter.place == place) && wait.feed_seen.is_none() {
             return;
         }
         self.remove(client);
+        (self.feed_readers).extend(wait.feed_seen.map(|it| (client, it)));
         self.last_ticket += 1;
         let waiter = Waiter {
             door: wait.door,
@@ -391,6 +452,7 @@ impl Waiters {
                 (wait.taking).filter(|_| line.clients.is_empty() || line.taking == wait.taking);
             line.clients.insert(waiter.ticket.clone(), client);
         }
+        (self.notices).extend(wait.notice.map(|it| (client, self.last_ticket, it)));
         self.by_deadline.insert((waiter.until, client));
         self.by_slot.entry(place).or_default().insert(client);
         self.by_client.insert(client, waiter);
@@ -403,6 +465,7 @@ impl Waiters {
             return;
         };
         self.ended.push((waiter.ticket, waiter.keys));
+        self.feed_readers.remove(&client);
         self.by_deadline.remove(&(waiter.until, client));
         if let Some(clients) = self.by_slot.get_mut(&waiter.place) {
             clients.remove(&client);
@@ -607,6 +670,12 @@ impl Waiters {
             self.by_deadline.pop_first();
             due.push(client);
         }
+        for (&client, &seen) in &self.feed_readers {
+            // Any of its slots may have left.
+            if host.log().last_seq() != seen || self.next_slot_check <= now {
+                due.push(client);
+            }
+        }
         if self.next_slot_check <= now && !self.by_slot.is_empty() {
             self.next_slot_check = now + SLOT_CHECK_PERIOD;
             for (&(slot, assignment), clients) in &self.by_slot {
@@ -624,13 +693,34 @@ impl Waiters {
         due
     }
 
-    /// When [`Self::take_due`] should be called at the latest.
-    pub fn next_due(&self) -> Time {
+    /// The next connection that is to be told that its request has blocked.
+    pub fn next_notice(&mut self, now: Time, host: &mut dyn Host) -> Option<ClientId> {
+        loop {
+            let &(client, count, notice) = self.notices.front()?;
+            let waits = (self.by_client.get(&client)).is_some_and(|it| it.ticket.number.1 == count);
+            if waits && (now < notice.due || !host.log().is_saved(notice.shown)) {
+                return None;
+            }
+            if waits && host.confirmed_at() < notice.confirmed_by {
+                host.ask_confirmation(notice.confirmed_by);
+                return None;
+            }
+            self.notices.pop_front();
+            if waits {
+                return Some(client);
+            }
+        }
+    }
+
+    /// When [`Self::take_due`] and [`Self::next_notice`] should be called at the latest.
+    pub fn next_due(&self, now: Time) -> Time {
         let deadline = self.by_deadline.first().map(|&(until, _)| until);
+        let notice = self.notices.front().map(|it| it.2.due);
         let slot_check = (!self.by_slot.is_empty()).then_some(self.next_slot_check);
         deadline
             .into_iter()
             .chain(slot_check)
+            .chain(notice.filter(|&due| due > now))
             .fold(self.offers.next_due(), Time::min)
     }
 }

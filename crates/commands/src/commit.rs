@@ -9,9 +9,11 @@ use crate::host::{Access, Host, Writes};
 use crate::outcome::{Cause, Outcome, Stop};
 use crate::shared::Shared;
 use crate::written::dating;
+use crate::written::listing::{Lister, Sheets};
 use scatterback_keyspace::borrowed::awaits_check;
 use scatterback_keyspace::plan::Plan;
 use scatterback_keyspace::survey;
+use scatterback_log::feed::Change;
 use scatterback_log::{Entry, Intent, Kind, Log, RunningCommit, Write, WriteList, decision_key};
 use scatterback_protocol::takeover::Fetch;
 use scatterback_protocol::{Seq, Slot, Time};
@@ -19,6 +21,8 @@ use scatterback_protocol::{Seq, Slot, Time};
 /// Dropping it before its last record is appended undoes it.
 pub struct Commit {
     plan: Plan,
+    /// For the feed. It goes with the last record, but for the parts that are written ahead.
+    pub change: Change,
     /// None until it has anything to append by itself.
     running: Option<RunningCommit>,
     /// How far it may go beyond the log's capacity, because it takes data away in the end.
@@ -43,9 +47,10 @@ pub enum Progress {
 }
 
 impl Commit {
-    pub fn new(plan: Plan, only_removes: bool, log: &Log) -> Commit {
+    pub fn new(plan: Plan, change: Change, only_removes: bool, log: &Log) -> Commit {
         Commit {
             plan,
+            change,
             running: None,
             overdraft_bytes: usize::from(only_removes) * log.record_bytes_max(),
             has_appended: false,
@@ -57,7 +62,8 @@ impl Commit {
     pub fn prepare(&mut self, host: &mut dyn Host) -> Outcome<Progress> {
         let slot = self.plan.slot;
         let again = Err(Stop::Held(slot, Cause::NotReady));
-        let is_ready = self.plan.ahead.is_empty() && self.plan.staged.is_empty();
+        let is_staged = self.plan.ahead.is_empty() && self.plan.staged.is_empty();
+        let is_ready = is_staged && !self.change.is_long(host.log());
         if is_ready && self.running.is_none() {
             return Ok(Progress::Ready);
         }
@@ -82,6 +88,13 @@ impl Commit {
         let Some(pass) = pass.filter(|_| host.log().takes_part()) else {
             return Ok(Progress::Waiting);
         };
+        // The change goes last, or the feed might drop its parts before the commit has ended.
+        if is_staged {
+            return Ok(match self.change.write_ahead(host.log(), slot) {
+                true => Progress::Again,
+                false => Progress::Waiting,
+            });
+        }
         let (parts, intents) = match self.plan.ahead.is_empty() {
             false => (&mut self.plan.ahead, None),
             true => match stage(
@@ -96,7 +109,7 @@ impl Commit {
                 intents => (&mut self.plan.staged, intents),
             },
         };
-        let record = intents.as_ref().unwrap_or(&parts[0]);
+        let record = intents.as_ref().map_or(&parts[0], |it| &it.0);
         let (log, writes) = (host.log(), Vec::from_iter(record.iter()));
         let mut appended = pass.append_part(log, slot, &writes, false);
         if appended.is_err() && self.overdraft_bytes > 0 {
@@ -113,7 +126,7 @@ impl Commit {
         running.note_appended(&writes);
         self.has_appended = true;
         self.has_staged_keys |= writes.last().is_some_and(|it| Slot::of(it.key) == slot);
-        let count = writes.len();
+        let count = intents.as_ref().map_or(writes.len(), |it| it.1);
         parts[0].drop_first(count);
         parts.pop_front_if(|it| it.bytes() == 0);
         Ok(Progress::Again)
@@ -144,7 +157,7 @@ pub(crate) fn awaits_disk_room(host: &mut dyn Host) -> bool {
     matches!(host.writes(), Writes::Refused(_)) && host.log().are_disks_full()
 }
 
-/// The intents for the first of these writes, as many as make one record. None if what some of the
+/// The intents for the first of these writes, as many as make one record, and their number. None if what some of the
 /// keys have now is yet to be fetched. Another master's dates may lag, so its writes count from `sent_by` at least.
 pub(crate) fn stage(
     running: &RunningCommit,
@@ -152,16 +165,22 @@ pub(crate) fn stage(
     slot: Slot,
     final_above: Option<Seq>,
     host: &mut dyn Host,
-) -> Outcome<Option<WriteList>> {
+) -> Outcome<Option<(WriteList, usize)>> {
     let (log, mut awaited) = (&*host.log(), Vec::new());
     let mut intents = WriteList::with_capacity(log.part_bytes());
+    let (arena, mut lister, mut count) = (bumpalo::Bump::new(), Lister::default(), 0);
+    let mut sheets = Sheets::new(slot, log, &arena);
     for write in writes.iter() {
         match current(log, slot, write.key, final_above) {
             Err(obstacle) => awaited.push(obstacle),
             Ok(_) if !awaited.is_empty() => {}
             Ok(before) => {
-                let write = dating::carry_from(before, (write, sent_by), slot, log);
-                running.stage(before.map(Write::from), write, &mut intents)
+                let terms = (slot, &mut lister, &mut sheets);
+                let write = dating::carry_from(before, (write, sent_by), terms, log);
+                // Only the new version leads to a sheet, so that need be no intent.
+                sheets.all.drain(..).for_each(|it| intents.push(it));
+                running.stage(before.map(Write::from), write, &mut intents);
+                count += 1;
             }
         }
         if intents.bytes() >= log.part_bytes() {
@@ -174,7 +193,7 @@ pub(crate) fn stage(
         };
         fetch(host, slot, key)?;
     }
-    Ok(awaited.is_empty().then_some(intents))
+    Ok(awaited.is_empty().then_some((intents, count)))
 }
 
 /// As [`Host::fetch`], but the key may also stand for a [search through a collection](survey), which then takes a step.

@@ -3,9 +3,13 @@
 #![expect(clippy::disallowed_methods)]
 
 use crate::host::{Host, Writes};
-use crate::outcome::{OUT_OF_MEMORY, Outcome, Stop, too_large};
+use crate::outcome::{OUT_OF_MEMORY, Outcome, Stop, refused, too_large};
 use scatterback_log::{AppendError, Log, Write};
 use scatterback_protocol::{Seq, Slot};
+
+pub const OVER_QUOTA: Stop = refused(
+    "OOM command not allowed: the prefix of a key has used up this node's share of its quota",
+);
 
 /// Leave to append in this run of a request.
 #[derive(Clone, Copy)]
@@ -64,6 +68,7 @@ impl Pass {
             Ok(_) => Ok(true),
             Err(AppendError::CleanerBehind) => Ok(false),
             Err(AppendError::OutOfMemory) => Err(OUT_OF_MEMORY),
+            Err(AppendError::OverQuota) => Err(OVER_QUOTA),
             Err(AppendError::TooLarge) => Err(too_large(log.value_bytes_max())),
         }
     }

@@ -1,12 +1,12 @@
 //! The function that runs each row of the table of commands.
 
 use crate::families::{
-    auth, capture, channels, client, cluster, functions, info, listing, once, scans, scars,
-    scripts, server, session, slowlog, transactions,
+    acl, auth, capture, channels, client, cluster, feed, functions, info, listing, once, quota,
+    scans, scars, scripts, server, session, slowlog, tools, transactions,
 };
 use crate::outcome::Outcome;
 use crate::request::{Call, Request};
-use crate::trades;
+use crate::{culprits, trades};
 use scatterback_datatypes::algebra::{Operation, Use};
 use scatterback_datatypes::collections::{self, End};
 use scatterback_datatypes::streams::{deliveries, groups, reports};

@@ -3,12 +3,14 @@
 use crate::families::witnesses::Juror;
 use crate::outcome::Cause;
 use scatterback_log::Log;
+use scatterback_protocol::definitions::Definitions;
 use scatterback_protocol::map::{ClusterMap, Member};
 use scatterback_protocol::stamp::Watermark;
 use scatterback_protocol::steady::Calendar;
 use scatterback_protocol::takeover::{Fetch, FetchId};
 use scatterback_protocol::{Addr, COPIES, FeatureLevel, Seq, Slot, SteadyClock, Time, Timing};
 use scatterback_workers::Lendable;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// The node, at the instant of one poll.
@@ -21,6 +23,11 @@ pub trait Host {
 
     /// None while this node may not serve a map: it has no lease, or has not joined.
     fn map(&self) -> Option<&ClusterMap>;
+
+    /// Those of its newest map, even without a lease.
+    fn definitions(&self) -> Option<&Arc<Definitions>> {
+        self.map().map(|it| &it.definitions)
+    }
 
     /// This node's entry in the map, once it has joined.
     fn myself(&self) -> Option<&Member>;

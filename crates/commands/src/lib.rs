@@ -25,11 +25,17 @@
 //! | `lookahead` | dry runs of queued requests, to fetch their keys early in a recovery |
 //! | `blocking`, `offers`, `claims` | requests that wait for a key to be written, and keeping its elements for them |
 //! | `handlers`, `families` | the commands |
+//! | `definitions` | changing the whole cluster's functions, settings and users |
+//! | `users` | the users that the store keeps, and what their connections may do |
 //! | `receipts`, `sweeper` | data that takes hidden entries, and cleaning those up |
+//! | `evictor` | deleting the keys of caches that are beyond their quotas |
 //! | `walks` | keeping moves from cutting scans and flushes short |
 //! | `next_map`, `failovers` | pushing the map to proxies, and news of a death to stock clients |
 //! | `script_cache`, `stats` | compiled scripts, and the counters of `INFO` |
+//! | `culprits`, `script_log` | finding hot and large keys, and what scripts write to the log |
+//! | `events`, `tracking` | keyspace notifications, and the invalidations for clients' caches |
 //! | `watches` | what `WATCH` checks |
+//! | `scratch` | running commands in a tool, away from any node |
 //! | `sizes` | the sizes and rates of settings |
 
 pub mod announcing;
@@ -37,7 +43,11 @@ mod bells;
 pub mod blocking;
 mod claims;
 pub mod commit;
+pub mod culprits;
+pub mod definitions;
 mod departed;
+pub mod events;
+mod evictor;
 mod failovers;
 pub mod families;
 mod gate;
@@ -50,7 +60,9 @@ pub mod next_map;
 mod offers;
 mod receipts;
 pub mod request;
+pub mod scratch;
 mod script_cache;
+mod script_log;
 pub mod session;
 pub mod shared;
 pub mod side;
@@ -59,7 +71,9 @@ pub mod snapshots;
 mod stats;
 pub mod sweeper;
 mod timer;
+pub mod tracking;
 pub mod trades;
+pub mod users;
 pub mod waits;
 mod walks;
 mod watches;

@@ -72,7 +72,7 @@ pub fn next_map(request: &mut Request, digest: &[u8]) -> Outcome {
 impl EncodedMap {
     /// It must be of that map.
     pub fn write(&self, map: &ClusterMap, timing: Timing, reply: &mut Reply) {
-        reply.array(8);
+        reply.array(9);
         reply.integer(map.version);
         reply.integer(self.digest);
         reply.encoded(&self.nodes_and_slots);
@@ -83,6 +83,7 @@ impl EncodedMap {
         map.up().for_each(|it| reply.integer(it.nonce >> 32));
         reply.integer(map.feature_level.0);
         reply.encoded(&self.places);
+        reply.integer(revision_of(map));
     }
 
     pub fn of(map: &ClusterMap) -> EncodedMap {
@@ -109,6 +110,9 @@ impl EncodedMap {
         if map.feature_level >= FeatureLevel::RELEASE_0_6 {
             hash.update(map.feature_level.0.to_le_bytes());
         }
+        if revision_of(map) > 0 {
+            hash.update(revision_of(map).to_le_bytes());
+        }
         let (hash, mut places, mut numbers) = (hash.finalize(), Reply::default(), BTreeMap::new());
         places.array(2 * positions.len());
         for Profile { rack, machine, .. } in map.up().map(|it| &it.profile) {
@@ -124,6 +128,11 @@ impl EncodedMap {
             places: places.bytes,
         }
     }
+}
+
+/// That of the definitions, if they can have users. A proxy then knows when to ask for its clients' rules again.
+fn revision_of(map: &ClusterMap) -> u64 {
+    map.definitions.revision * u64::from(map.feature_level >= FeatureLevel::BACKENDS)
 }
 
 impl MapWaiters {

@@ -18,12 +18,12 @@ use crate::families::channels::NO_ROOM;
 use crate::outcome::{CORRUPT, Cause, Outcome, Stop, refused};
 use crate::pubsub::Publication;
 use crate::request::Call;
-use crate::view::{REQUEST_WORK_MAX, View};
+use crate::view::View;
 use scatterback_log::Kind;
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::losses::Losses;
 use scatterback_protocol::pubsub::MADE_UP_NAME;
-use scatterback_protocol::{Slot, Time};
+use scatterback_protocol::{FeatureLevel, Slot, Time};
 use scatterback_spec::SETTLED_UNRUN;
 use serde::{Deserialize, Serialize};
 use std::ops::RangeInclusive;
@@ -38,8 +38,8 @@ const REPLY_OVERHEAD_BYTES: usize = 14;
 const LATE_MS: u64 = 10_000;
 /// No reply begins with this. In a receipt, it is followed by the number of the reply's parts.
 const IN_PARTS: u8 = 0;
-/// A duplicate is answered in one turn, and so many take about 10 ms.
-const PARTS_MAX: usize = 64;
+/// Below feature level 12, a node can answer a duplicate only from so many quarters of a value.
+const SMALL_PARTS_MAX: usize = 64;
 /// Nor with this. It is followed by a length in four bytes, so many bytes of the request's messages, and the reply.
 const WITH_MESSAGES: u8 = 1;
 /// Of longer messages only the channels are kept. The less room the receipts have left, the nearer it is to the least.
@@ -124,7 +124,7 @@ pub fn run_once<'a, 'log>(
         let needed = call.publications.first().map(|it| Slot::of(it.channel()));
         if id.is_settling {
             call.reply.rewind(0);
-            answer_settling(call, SETTLED_UNRUN);
+            answer_settling(call, &[SETTLED_UNRUN]);
         }
         return needed.map_or(Ok(()), |slot| Err(Stop::Held(slot, Cause::NoSlot)));
     }
@@ -151,13 +151,13 @@ pub fn run_once<'a, 'log>(
     {
         Ok(place) if id.is_settling => {
             let saved = repeat(call, id, receipts.replies[place].1)?;
-            answer_settling(call, saved);
+            answer_settling(call, &saved);
             return Ok(());
         }
         Ok(place) if !Mutant::DuplicateRunsAgain.is_on() => {
             Mark::DuplicateAnswered.hit();
             let saved = repeat(call, id, receipts.replies[place].1)?;
-            call.reply.encoded(saved);
+            answer(call, &saved);
             return Ok(());
         }
         Ok(place) | Err(place) => place,
@@ -191,7 +191,7 @@ pub fn run_once<'a, 'log>(
         ));
     }
     let reply = if id.is_settling {
-        answer_settling(call, SETTLED_UNRUN);
+        answer_settling(call, &[SETTLED_UNRUN]);
         SETTLED_UNRUN
     } else {
         body(call)?;
@@ -228,9 +228,13 @@ pub fn save_in_parts(
     if reply.len() <= keys.value_bytes_max() {
         return Ok(None);
     }
-    let parts = reply.chunks(keys.value_bytes_max() / 4);
-    if parts.len() > PARTS_MAX {
-        let most = keys.value_bytes_max() / 4 * PARTS_MAX;
+    let (value_bytes, parts_max) = (keys.value_bytes_max(), usize::from(u8::MAX));
+    let parts = reply.chunks((value_bytes / 4).max(reply.len().div_ceil(parts_max)));
+    let most = match keys.level >= FeatureLevel::BACKENDS {
+        true => value_bytes * parts_max,
+        false => value_bytes / 4 * SMALL_PARTS_MAX,
+    };
+    if reply.len() > most {
         let why = format!(
             "ERR within ONCE a reply may have {most} bytes, so the request has had no effect"
         );
@@ -282,7 +286,7 @@ fn repeat<'r, 'log: 'r>(
     call: &mut Call<'_, 'log>,
     id: RequestId,
     held: &'r [u8],
-) -> Outcome<&'r [u8]> {
+) -> Outcome<Vec<&'r [u8]>> {
     call.is_repeated = true;
     let (messages, held) = split_messages(held);
     if !messages.is_empty() {
@@ -297,17 +301,18 @@ fn repeat<'r, 'log: 'r>(
     saved_reply(&mut call.keys, id, held)
 }
 
-/// The reply for which a receipt holds this.
+/// The parts of the reply for which a receipt holds this.
 fn saved_reply<'r, 'log: 'r>(
     keys: &mut View<'_, 'log>,
     id: RequestId,
     held: &'r [u8],
-) -> Outcome<&'r [u8]> {
+) -> Outcome<Vec<&'r [u8]>> {
     let &[IN_PARTS, count] = held else {
-        return Ok(held);
+        return Ok(vec![held]);
     };
     let mut parts = Vec::new();
-    keys.work_max = REQUEST_WORK_MAX;
+    // The request has run, so no limit may refuse it. The largest reply takes about a tenth of a second.
+    (keys.work_max, keys.deadline) = (usize::MAX / 256, Default::default());
     keys.gather(0..count, |keys, number| {
         let key = part_key(keys, id.client, id.seq, number);
         // The request has run, and -TORN would say that it has not.
@@ -317,7 +322,7 @@ fn saved_reply<'r, 'log: 'r>(
         parts.push(part?.ok_or(FORGOTTEN)?.bytes);
         Ok(())
     })?;
-    Ok(keys.join(&parts))
+    Ok(parts)
 }
 
 fn part_key<'a>(keys: &mut View<'a, '_>, client: &[u8], seq: u64, number: u8) -> &'a [u8] {
@@ -331,13 +336,18 @@ fn part_key<'a>(keys: &mut View<'a, '_>, client: &[u8], seq: u64, number: u8) ->
 
 /// An array of the request's saved reply, or an empty one if it has not run and never will. No
 /// refusal can pass for either.
-fn answer_settling(call: &mut Call, saved: &[u8]) {
-    if saved == SETTLED_UNRUN {
+fn answer_settling(call: &mut Call, saved: &[&[u8]]) {
+    if saved == [SETTLED_UNRUN] {
         call.reply.array(0);
     } else {
         call.reply.array(1);
-        call.reply.encoded(saved);
+        answer(call, saved);
     }
+}
+
+fn answer(call: &mut Call, parts: &[&[u8]]) {
+    (call.reply.bytes).reserve(parts.iter().map(|it| it.len()).sum());
+    parts.iter().for_each(|it| call.reply.encoded(it));
 }
 
 /// Has the keys fetched that [`run_once`] reads for this client.

@@ -20,11 +20,13 @@ use crate::session::refusals::Refusals;
 use crate::shared::Shared;
 use crate::stats::Stats;
 use crate::trades::Trades;
-use crate::view::{Effects, FRESH_BYTE_WORK, STEP_WORK, View};
+use crate::users::{Login, guard};
+use crate::view::{Effects, FRESH_BYTE_WORK, STEP_WORK, View, notes};
 pub use crate::written::admission::late;
-use crate::written::{Timed, admission, dating, effect};
+use crate::written::{Timed, admission, dating, effect, listing};
 use bumpalo::Bump;
 use scatterback_datatypes as datatypes;
+use scatterback_log::feed::with_change;
 use scatterback_log::{AppendError, Kind, Rank, Write};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::stamp;
@@ -32,6 +34,7 @@ use scatterback_protocol::takeover::Fetch;
 use scatterback_protocol::{Clock, FeatureLevel, Seq, Slot, SlotRange, Time};
 use scatterback_spec::{Command, Keys, Role};
 use std::ops::{Deref, DerefMut};
+use std::sync::Arc;
 use std::time::Duration;
 
 const TIME_UNKNOWN: &str =
@@ -66,6 +69,8 @@ pub struct Standing<'a> {
     pub sent_by: Option<Time>,
     /// The stamp has come with the request, so its sender is to be told if it is late.
     pub is_forwarded: bool,
+    /// It cannot be late any more. It still counts against others from its stamp.
+    pub is_judged: bool,
     /// Its writes wait for the departed clients with lower numbers.
     pub number: u64,
     /// Of the earlier requests on its connection.
@@ -80,6 +85,7 @@ impl Default for Standing<'_> {
             is_hasty: false,
             sent_by: None,
             is_forwarded: false,
+            is_judged: false,
             number: 0,
             refusals: None,
         }
@@ -121,6 +127,7 @@ pub struct Call<'a: 'log, 'log> {
     /// For the next script's random numbers, if every attempt must draw the same ones.
     pub script_seed: Option<u64>,
     pub role: Role,
+    pub login: Option<Arc<Login>>,
     /// Its `ONCE` says `SETTLE`, so it runs only to find its slot.
     pub is_settling: bool,
     /// These go out if the request takes effect, once that is saved.
@@ -155,11 +162,29 @@ impl<'a> Request<'a> {
         if self.session.role != Some(Role::Admin) {
             auth::permit(self, command)?;
         }
+        if self.shared.users.have_rules() || self.session.login.is_some() {
+            return self.run_guarded(command);
+        }
+        self.run_permitted(command)
+    }
+
+    #[inline(never)]
+    fn run_guarded(&mut self, command: &'static Command) -> Outcome {
+        guard::permit(self, command)?;
+        self.run_permitted(command)
+            .inspect(|()| guard::log_scripts(self))
+    }
+
+    #[inline]
+    fn run_permitted(&mut self, command: &'static Command) -> Outcome {
         if !self.session.subscribed.is_empty()
             && !self.reply.resp3
             && let Some(outcome) = channels::intercept(self, command)
         {
             return outcome;
+        }
+        if self.session.is_tracked {
+            crate::tracking::note_reads(self, command);
         }
         match self.dispatch(command) {
             Err(Stop::Held(slot, Cause::NoSlot)) => {
@@ -198,6 +223,7 @@ impl<'a> Request<'a> {
                     && self.is_first_in_line
                     && is_short
                     && !self.host.log().is_saved(self.tally.shown)
+                    && (!self.session.is_tracked || Mutant::TrackBeforeSaved.is_on())
                     && self.host.log().may_read_saved(self.clock.wall_ms)
                 {
                     self.answer_from_saved(slot.or(self.tally.found_slot), command);
@@ -243,19 +269,31 @@ impl<'a> Request<'a> {
             call.keys.check_gap().map(|()| result)
         });
         let (first_sent_ms, is_repeated) = (call.first_sent_ms, call.is_repeated);
-        let has_used_time = call.keys.has_used_time();
+        let (has_used_time, passed_ms) = (call.keys.has_used_time(), call.keys.passed_ms());
         let (mut effects, publications) = (call.data.keys.into_effects(), call.publications);
         self.tally.work += effects.work;
         self.tally.has_used_time |= has_used_time;
         if has_used_time && !self.host.knows_time() {
             return Err(try_again(TIME_UNKNOWN));
         }
+        if passed_ms > self.shared.confirmed_ms
+            && matches!(result, Ok(_) | Err(Stop::Error(_)))
+            && !Mutant::ExpiryUnconfirmed.is_on()
+        {
+            self.session.freshness.renew(self.host);
+            return Err(Stop::Held(slot, Cause::Unconfirmed));
+        }
         let result = match result {
             Ok(result) => result,
             Err(stop @ Stop::Error(_)) if effects.awaited.is_empty() => {
                 return self.confirm(slot_if_any).and(Err(stop));
             }
-            Err(stop) if effects.awaited.is_empty() => return Err(self.unless_blocked(stop)),
+            Err(stop) if effects.awaited.is_empty() => {
+                if jobs::is_stopped(&stop) {
+                    self.write_logged(&effects);
+                }
+                return Err(self.unless_blocked(stop));
+            }
             Err(stop) => return Err(self.fetch(slot, &effects.awaited).err().unwrap_or(stop)),
         };
         if has_used_time && self.session.front.reruns.is_outdated_by(effects.newest_key) {
@@ -323,7 +361,16 @@ impl<'a> Request<'a> {
         self.tally.may_have_published |= is_repeated || !publications.is_empty();
         let written = (!needs_no_append || is_repeated).then_some(slot);
         (publications.into_iter()).for_each(|it| self.publish(it, written));
+        self.write_logged(&effects);
         Ok(result)
+    }
+
+    /// For a run that is the request's last.
+    #[inline]
+    fn write_logged(&mut self, effects: &Effects) {
+        if let Some(logged) = &effects.logged {
+            (self.shared.script_log).write(logged, self.session, self.clock.now);
+        }
     }
 
     #[inline(always)]
@@ -332,6 +379,10 @@ impl<'a> Request<'a> {
         let needed = self.session.map_version_min;
         let is_map_behind = needed > 0 && self.host.map().is_none_or(|it| it.version < needed);
         self.shared.written.begin_request();
+        let expiry_ms = match self.session.freshness.has_waited_for_expiry(self.host) {
+            true => wall_ms.min(self.shared.confirmed_ms),
+            false => wall_ms,
+        };
         let (log, in_slot) = (self.host.log(), slot.unwrap_or_default());
         let mut keys = View::new(log, in_slot, final_above, wall_ms, seed, self.arena);
         // No cluster runs below these levels. Tests do, to make the entries that old disks still hold.
@@ -339,7 +390,8 @@ impl<'a> Request<'a> {
         keys.may_chunk = self.shared.feature_level >= Some(FeatureLevel::RELEASE_0_3);
         keys.level = self.shared.feature_level.unwrap_or_default();
         (keys.deadline, keys.calendar) = (self.shared.timer.deadline(), calendar);
-        keys.hints = &self.shared.hints;
+        notes::open(&mut keys, self.shared.notifier.classes);
+        (keys.hints, keys.expiry_ms) = (&self.shared.hints, expiry_ms);
         Call {
             data: datatypes::Call {
                 args: self.args,
@@ -363,6 +415,7 @@ impl<'a> Request<'a> {
             names_no_key: slot.is_none() || self.tally.found_slot.is_some(),
             script_seed: None,
             role: self.session.role.unwrap_or(Role::ReadOnly),
+            login: self.session.login.clone(),
             is_settling: false,
             publications: Vec::new(),
             is_repeated: false,
@@ -403,6 +456,12 @@ impl<'a> Request<'a> {
         ) {
             return Err(self.unless_blocked(Stop::Held(slot, Cause::Locked)));
         }
+        self.show_whole_log(slot)
+    }
+
+    /// The reply waits for every write so far. The slot must have been admitted.
+    #[inline(always)]
+    pub fn show_whole_log(&mut self, slot: Slot) -> Outcome {
         self.confirm(Some(slot))?;
         self.tally.work += STEP_WORK / 4;
         self.tally.shown = self.tally.shown.max(self.host.log().last_seq());
@@ -509,7 +568,7 @@ impl<'a> Request<'a> {
     /// A write that seems to be growth may replace values that are not replayed yet. So it is held
     /// until those are in the log.
     #[cold]
-    fn refuse_growth(&mut self, slot: Slot, writes: &[Write]) -> Stop {
+    fn refuse_growth(&mut self, slot: Slot, writes: &[Write], error: AppendError) -> Stop {
         if let Ok(Some(final_above)) = self.admit(slot) {
             let log = &*self.host.log();
             let is_unsettled = |key: &&[u8]| {
@@ -525,13 +584,16 @@ impl<'a> Request<'a> {
                 return Stop::Held(slot, Cause::NotReady);
             }
         }
+        if error == AppendError::OverQuota {
+            return gate::OVER_QUOTA;
+        }
         Mark::WriteOutOfMemory.hit();
         self.shared.census.last_out_of_memory = Some(self.clock.now);
         refused("OOM command not allowed: there is no room for more data")
     }
 
     /// A request is not held for a replay that cannot go on, nor for a trade or a count while others share its connection.
-    fn unless_blocked(&self, stop: Stop) -> Stop {
+    pub(crate) fn unless_blocked(&self, stop: Stop) -> Stop {
         if matches!(stop, Stop::Held(_, Cause::Locked | Cause::Counting)) && self.session.is_shared
         {
             return refused(scatterback_protocol::ALONE);
@@ -578,7 +640,8 @@ impl<'a> Request<'a> {
         let remover = Remover {
             writes,
             since: sent_by,
-            has_departed: self.session.has_hung_up || stamp.may_have_left(),
+            has_departed: self.session.has_hung_up
+                || !self.standing.is_judged && stamp.may_have_left(),
         };
         if (self.shared.waiters.claims).hold_up(written, &remover, self.host.log(), now) {
             return Err(Stop::Held(slot, Cause::Owed));
@@ -642,16 +705,25 @@ impl<'a> Request<'a> {
         log.may_patch = effects.hits > 0;
         log.are_sizes_checked = effects.are_sizes_checked;
         let terms = (slot, only_removes, first_sent_ms);
-        let mut appended = pass.append(log, terms, writes);
-        if appended == Err(AppendError::OutOfMemory)
-            && dating::squeeze(&mut effects.writes, slot, log)
-        {
-            appended = pass.append(log, terms, &effects.writes);
-        }
+        let change = effects.changes.as_mut().map(|it| &mut it.own);
+        let appended = with_change(log, change, |log| {
+            let appended = pass.append(log, terms, &effects.writes);
+            let is_smaller = match appended {
+                Err(AppendError::OutOfMemory) => dating::squeeze(&mut effects.writes, slot, log),
+                Err(AppendError::TooLarge) => listing::shed(&mut effects.writes, slot),
+                _ => false,
+            };
+            match is_smaller {
+                true => pass.append(log, terms, &effects.writes),
+                false => appended,
+            }
+        });
         let writes = &effects.writes[..];
         (log.may_patch, log.are_sizes_checked) = (false, false);
         let seq = appended.map_err(|error| match error {
-            AppendError::OutOfMemory => self.refuse_growth(slot, writes),
+            AppendError::OutOfMemory | AppendError::OverQuota => {
+                self.refuse_growth(slot, writes, error)
+            }
             AppendError::CleanerBehind => Stop::Held(slot, Cause::Cleaner),
             AppendError::TooLarge => too_large(self.host.log().value_bytes_max()),
         })?;
@@ -659,8 +731,21 @@ impl<'a> Request<'a> {
         self.session.freshness.note_write();
         self.shared.watches.note(writes);
         self.shared.waiters.note(writes);
+        if self.shared.tracking.is_on() {
+            // A client knows what it has written, but not what its request has found expired.
+            let is_known = effects.expired == 0 && effects.expired_fields == 0;
+            let (tracking, writer) = (
+                &mut self.shared.tracking,
+                is_known.then_some(self.session.id),
+            );
+            tracking.note(slot, writes.iter().map(|it| it.key), seq, writer);
+        }
         self.shared.new_keys.note(slot, writes, self.clock.now);
         self.shared.pages_written += writes.iter().filter(|it| it.kind == Kind::Page).count();
+        if let Some(notebook) = &mut effects.notebook {
+            let events = std::mem::take(notebook.settle());
+            (self.shared.notifier).add(events, slot, seq);
+        }
         Ok(seq)
     }
 }
@@ -692,6 +777,9 @@ impl<'a> Call<'a, '_> {
         let before = self.reply.written().len();
         let puts = self.keys.puts();
         let outcome = match Run::of(command) {
+            Run::Data(run) if notes::of(&mut self.keys).is_some() && command.writes => {
+                crate::events::run_noting(&mut self.data, (command, args), run)
+            }
             Run::Data(run) => run(&mut self.data),
             Run::Node(run) => run(self),
             Run::Server(_) | Run::Control(_) => {

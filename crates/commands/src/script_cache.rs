@@ -8,7 +8,7 @@ use crate::jobs::Reach;
 use crate::outcome::{NO_MAP, Outcome, TOO_MUCH, error, error_from};
 use crate::view::View;
 use scatterback_lua::{CompileError, Digest, Script};
-use scatterback_protocol::functions::Functions;
+use scatterback_protocol::definitions::Definitions;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, OnceLock};
 
@@ -28,7 +28,7 @@ pub struct ScriptCache {
 }
 
 struct FunctionIndex {
-    all: Arc<Functions>,
+    all: Arc<Definitions>,
     /// For each name in lower case, the position of its library, and whether it may write.
     by_name: BTreeMap<Vec<u8>, (usize, bool)>,
     compiled: Vec<OnceLock<Script>>,
@@ -105,7 +105,7 @@ impl ScriptCache {
         self.scripts.insert(digest, (compiled, origin));
     }
 
-    pub fn set_functions(&mut self, functions: Option<Arc<Functions>>) {
+    pub fn set_functions(&mut self, functions: Option<Arc<Definitions>>) {
         self.functions = functions.map(|all| {
             let mut by_name = BTreeMap::new();
             for (position, library) in all.libraries.iter().enumerate() {

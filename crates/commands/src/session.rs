@@ -4,8 +4,8 @@ pub mod freshness;
 pub mod refusals;
 
 use crate::blocking::Wait;
+use crate::definitions::Pending;
 use crate::families::client::{Generation, Inquiry};
-use crate::families::functions::Pending;
 use crate::families::listing::Listing;
 use crate::families::transactions::Transaction;
 use crate::jobs::{Reruns, Ticket};
@@ -33,6 +33,8 @@ pub struct Session {
     pub last_request: (Time, Option<&'static Command>),
     /// None until it has authenticated. Until then it is an unauthenticated client.
     pub role: Option<Role>,
+    /// None unless its user has rules. One that only the store has is an admin, as far as those allow.
+    pub login: Option<Arc<crate::users::Login>>,
     pub requests_as_unauthenticated: u8,
     pub was_seen_as_unauthenticated: bool,
     /// The client would rather retry than have a request held.
@@ -41,6 +43,8 @@ pub struct Session {
     pub is_shared: bool,
     /// It has sent `CLIENT ORDERED ON`.
     pub is_ordered: bool,
+    /// It has sent `CLIENT TRACKING ON`.
+    pub is_tracked: bool,
     /// Whether it has greeted as go-redis 9 does. Version 8 sends no greeting.
     pub greets_as_go_redis: Option<bool>,
     /// The version that it gave with that. A node with an older map does not publish for it.
@@ -98,7 +102,7 @@ pub enum Stage {
         is_partial: bool,
     },
     Listing(Box<Listing>),
-    ChangingFunctions(Box<Pending>),
+    ChangingDefinitions(Box<Pending>),
     AwaitingMap {
         since: Time,
     },
@@ -128,6 +132,13 @@ impl Front {
     /// Whether its request has had an effect, although it has no reply yet.
     pub fn has_taken_effect(&self) -> bool {
         self.is_flushing() || self.trade.as_ref().is_some_and(|it| it.has_arrived())
+    }
+
+    /// Whether its request goes on from what it has done under its user's rights.
+    pub fn is_under_way(&self) -> bool {
+        self.job.is_some()
+            || self.trade.is_some()
+            || matches!(self.stage, Stage::Flushing { .. } | Stage::Listing(_))
     }
 
     pub fn is_flushing(&self) -> bool {
@@ -179,6 +190,7 @@ impl Session {
         self.watched.clear(&mut shared.watches);
         shared.waiters.release(self.origin.client);
         shared.waiters.bells.end_all(self.origin.client);
+        shared.tracking.end(self.id);
         if !self.subscribed.is_empty() {
             let ended = (self.origin.client, std::mem::take(&mut self.subscribed));
             shared.ended_subscriptions.push(ended);

@@ -1,10 +1,10 @@
 //! The port's configuration, and the state that commands share among connections.
 
 use crate::blocking::Waiters;
+use crate::definitions::Messenger;
 use crate::departed::Departed;
 use crate::failovers::Failovers;
 use crate::families::cluster::MapReplies;
-use crate::families::functions::Messenger;
 use crate::families::slowlog::Slowlog;
 use crate::host::Host;
 use crate::jobs::{self, Jobs};
@@ -19,12 +19,14 @@ use crate::walks::Walks;
 use crate::watches::Watches;
 use crate::written::Written;
 use scatterback_keyspace::read_ahead::Hint;
+use scatterback_protocol::definitions::Definitions;
 use scatterback_protocol::machine::ClientId;
 use scatterback_protocol::map::ClusterMap;
-use scatterback_protocol::{FeatureLevel, Seq, Slot, Time};
+use scatterback_protocol::{Clock, FeatureLevel, Seq, Slot, Time};
 use scatterback_spec::User;
 use scatterback_workers::Lendable;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// What an operator can set about the client port.
@@ -55,12 +57,15 @@ pub struct Shared {
     pub census: Census,
     pub stats: Stats,
     pub slowlog: Slowlog,
+    pub survey: crate::culprits::Survey,
     pub watches: Watches,
     pub waiters: Waiters,
     pub forerunners: crate::lookahead::Forerunners,
     pub departed: Departed,
     pub trades: crate::trades::Trades,
     pub announcements: crate::announcing::Announcements,
+    pub notifier: crate::events::Notifier,
+    pub tracking: crate::tracking::Tracking,
     pub walks: Walks,
     pub consents: crate::families::witnesses::Consents,
     pub snapshots: crate::snapshots::Snapshots,
@@ -72,14 +77,19 @@ pub struct Shared {
     pub hints: Vec<Hint>,
     /// The cluster's, by the last map that this node had.
     pub feature_level: Option<FeatureLevel>,
+    /// The time of the jurors' last confirmation, by which keys expire. Only their answers show a leap of the clock
+    /// (rule: clocks-are-outvoted).
+    pub(crate) confirmed_ms: u64,
     pub(crate) map_replies: MapReplies,
     pub(crate) encoded_map: EncodedMap,
     pub scripts: Lendable<ScriptCache>,
-    pub functions: Messenger,
-    /// The revision of the functions that `scripts` has.
-    functions_revision: Option<u64>,
+    pub definitions: Messenger,
+    pub users: crate::users::Users,
+    /// The revision of the definitions that was last followed.
+    revision: Option<u64>,
     /// It is made for the first script, and taken while one runs.
     pub(crate) sandbox: Option<scatterback_lua::Sandbox>,
+    pub(crate) script_log: crate::script_log::ScriptLog,
     pub(crate) failovers: Failovers,
     pub(crate) guesses: crate::guesses::Guesses,
     pub(crate) ledger: Ledger,
@@ -121,9 +131,13 @@ impl Shared {
 
     /// To be called before requests are run, after [`Self::follow_map`].
     #[inline]
-    pub fn follow_clocks(&mut self, now: Time, host: &mut dyn Host) {
+    pub fn follow_clocks(&mut self, Clock { now, wall_ms }: Clock, host: &mut dyn Host) {
+        let unconfirmed = now - host.confirmed_at().min(now);
+        let watermark_ms = host.map().map_or(0, |it| it.expiry_watermark_ms);
+        let confirmed_ms = wall_ms.saturating_sub(unconfirmed.as_millis() as u64);
+        self.confirmed_ms = confirmed_ms.max(watermark_ms.min(wall_ms));
         self.ledger.follow_losses(now, host.log().losses());
-        self.written.clocks.follow(host, self.feature_level);
+        self.written.follow_clocks(now, host, self.feature_level);
         if let Some(time) = self.written.clocks.steady_time(now) {
             scatterback_log::dates::set_time(host.log(), time, self.feature_level);
         }
@@ -142,6 +156,7 @@ impl Shared {
     /// The log has dropped its records after this one (rule: stranded-writes-are-dropped).
     pub fn drop_unsaved(&mut self, saved: Seq) {
         self.pubsub.drop_unsaved_from(saved.next());
+        self.notifier.drop_unsaved(saved);
         self.trades.drop_unsaved(saved);
         self.new_keys.lose_track();
     }
@@ -151,17 +166,28 @@ impl Shared {
         // The numbers of collections and pages that were never saved may be given out again.
         self.hints.clear();
         self.written.forget_unsaved();
+        self.tracking.forget_unsaved();
     }
 
     /// To be called before requests are run, with the map if this node may serve by one.
     pub fn follow_map(&mut self, map: Option<&ClusterMap>) {
         self.feature_level = map.map(|it| it.feature_level).or(self.feature_level);
         self.waiters.bells.follow(map);
-        let revision = map.map(|it| it.functions.revision);
-        if std::mem::replace(&mut self.functions_revision, revision) != revision {
-            self.scripts
-                .set_functions(map.map(|it| it.functions.clone()));
+        self.notifier.map_version = map.map_or(self.notifier.map_version, |it| it.version);
+        let revision = map.map(|it| it.definitions.revision);
+        if std::mem::replace(&mut self.revision, revision) != revision {
+            match map {
+                Some(map) => self.follow_definitions(&map.definitions),
+                None => self.scripts.set_functions(None),
+            }
         }
+    }
+
+    /// No request has run under this revision since the node last had none, or another.
+    #[cold]
+    fn follow_definitions(&mut self, all: &Arc<Definitions>) {
+        self.scripts.set_functions(Some(all.clone()));
+        self.pubsub.has_events = self.notifier.follow(all);
     }
 }
 

@@ -20,9 +20,11 @@ pub struct Stats {
     /// Keys that a request has found expired.
     pub expired: u64,
     pub expired_fields: u64,
+    pub evicted: u64,
     /// The log counts those that its sweeper finds, and is never reset. This is its count at the reset.
     pub swept_before: Option<(LogId, u64)>,
     pub errors: u64,
+    pub hot_keys: crate::culprits::HotKeys,
     errors_by_code: BTreeMap<Vec<u8>, u64>,
     /// By [`Command::number`].
     commands: Vec<CommandStats>,
@@ -63,6 +65,7 @@ impl Stats {
         self.misses += answered.misses;
         self.input_bytes += answered.input_bytes;
         self.output_bytes += answered.output_bytes;
+        (answered.samples.iter()).for_each(|(key, weight)| self.hot_keys.add(key, *weight));
         for run in &answered.runs {
             let stats = self.at(run.command);
             stats.calls += u64::from(run.requests);

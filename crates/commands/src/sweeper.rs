@@ -1,6 +1,7 @@
 //! Deletes what nobody needs any more: the pages of collections that are gone, fields that have expired,
 //! and the receipts of quiet clients. Its deletions are requests like any.
 
+use crate::evictor::Evictor;
 use crate::host::{Access, Host, Writes};
 use crate::outcome::Outcome;
 use crate::receipts;
@@ -19,7 +20,7 @@ use std::time::Duration;
 
 /// Together, some 25,000 entries a second for a few percent of a core.
 const TURN_WORK: usize = 512 << 10;
-const BETWEEN_TURNS: Duration = Duration::from_millis(5);
+pub(crate) const BETWEEN_TURNS: Duration = Duration::from_millis(5);
 /// With a turn after each of these, pages are still freed faster than a disk takes new ones.
 const BESIDE_CLIENTS: Duration = Duration::from_millis(1);
 const BETWEEN_ROUNDS: Duration = Duration::from_secs(1);
@@ -44,6 +45,7 @@ pub struct Context<'a> {
 
 #[derive(Default)]
 pub struct Sweeper {
+    evictor: Evictor,
     pages: PageSweeper,
     fields: FieldSweeper,
     receipts: ReceiptSweeper,
@@ -87,6 +89,7 @@ struct ReceiptSweeper {
 impl Sweeper {
     /// Takes a turn, if one is due.
     pub fn sweep(&mut self, context: &mut Context) {
+        self.evictor.take_turn(context);
         self.fields.sweep(context);
         self.pages.sweep(context);
         self.receipts.sweep(context);
@@ -99,6 +102,7 @@ impl Sweeper {
             .into_iter()
             .chain(self.fields.next_turn)
             .chain(receipts)
+            .chain(self.evictor.next_turn(log))
             .min()
             .unwrap_or(Time::NEVER)
     }
@@ -177,9 +181,7 @@ impl FieldSweeper {
         let first = Some(due.earliest().end_ms(&calendar)).filter(|&it| it < u64::MAX);
         self.credit = (self.credit + earned).min(CREDIT_PER_TURN_MAX / 4);
         if first.is_some_and(|it| it <= wall_ms) && now >= self.rests_until {
-            // Only the jurors' answers show a leap of this clock (rule: clocks-are-outvoted).
-            let unconfirmed = now - context.host.confirmed_at().min(now);
-            context.clock.wall_ms = wall_ms.saturating_sub(unconfirmed.as_millis() as u64);
+            context.clock.wall_ms = context.shared.confirmed_ms;
             if first > Some(context.clock.wall_ms) {
                 context.host.ask_confirmation(context.host.next_ticket());
             }
@@ -304,7 +306,7 @@ impl ReceiptSweeper {
 }
 
 /// Runs `body` as a request with one argument. None if it would be held or refused.
-fn run<T>(
+pub(crate) fn run<T>(
     context: &mut Context,
     slot: Slot,
     argument: &[u8],

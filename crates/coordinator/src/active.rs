@@ -4,7 +4,7 @@
 use crate::Turn;
 use crate::assignment::{self, Assigner, SourceDrops};
 use crate::balance::{self, Balancer, Offer, Reserve};
-use crate::functions::Registrar;
+use crate::definitions::Registrar;
 use crate::membership::admission::{self, Admission, JoinRequest};
 use crate::membership::witnesses::Newcomers;
 use crate::membership::{
@@ -45,7 +45,8 @@ pub struct Active {
     map_held_until: Time,
     event_log: EventLog,
     standbys: Standbys,
-    functions: Registrar,
+    sightings: operator::Sightings,
+    definitions: Registrar,
     timekeeper: Timekeeper,
     probation: feature_level::Probation,
 }
@@ -73,7 +74,8 @@ impl Active {
             map_held_until: Time(0),
             event_log,
             standbys: Standbys::default(),
-            functions: Registrar::default(),
+            sightings: Default::default(),
+            definitions: Registrar::default(),
             timekeeper: Timekeeper::default(),
             probation: feature_level::Probation::new(turn.now),
         };
@@ -96,6 +98,7 @@ impl Active {
             recoveries: &self.recoveries,
             event_log: &self.event_log,
             standbys: &self.standbys,
+            sightings: &self.sightings,
         };
         let mut status = operator::status(inputs, turn);
         (status.store.newcomers, status.store.unheard) = self.stuck_newcomers(turn);
@@ -138,9 +141,11 @@ impl Active {
                 figures,
                 counter,
                 standing,
+                culprits,
                 ..
             } => {
                 self.newcomers.ponged(node, counter);
+                self.sightings.hear(node, culprits, turn.now);
                 let incarnation = incarnation.map(|boxed| *boxed);
                 if let Some((log, health)) = incarnation
                     && let Some(clocks) = health.clocks
@@ -171,7 +176,7 @@ impl Active {
                 self.membership.presume_exit(from, &mut self.store);
             }
             ToCoordinator::Exited { secret } => self.record_exits(&[secret.hash()].into(), turn),
-            ToCoordinator::Functions(it) => self.functions.change(*it, &mut self.store),
+            ToCoordinator::Definitions(it) => self.definitions.change(*it, &mut self.store),
             ToCoordinator::Leave { log, load_time } => {
                 duty::let_leave(log, load_time, &mut self.store)
             }

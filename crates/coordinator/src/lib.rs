@@ -20,7 +20,7 @@
 mod active;
 mod assignment;
 mod balance;
-mod functions;
+mod definitions;
 mod membership;
 mod operator;
 mod publisher;

@@ -8,10 +8,12 @@ use scatterback_protocol::detour::{Detours, End};
 use scatterback_protocol::health::Health;
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::{Assignment, Duty, MapChange, Member, Profile};
+use scatterback_protocol::segment::Inventory;
 use scatterback_protocol::slot::SLOT_COUNT;
 use scatterback_protocol::{
     Addr, AssignmentId, FeatureLevels, LogId, NodeId, SegmentId, Slot, SlotRange, Time, Timing,
 };
+use std::time::Duration;
 
 /// Owns what a [`Turn`] borrows.
 pub struct Driver {
@@ -169,4 +171,23 @@ pub fn kill(store: &mut Store, node: u32) {
 pub fn commit(store: &mut Store) {
     store.write(&mut Outbox::default());
     store.commit();
+}
+
+/// The first answer to a seal of `log` from a node that holds nothing of it.
+pub fn inventory(log: LogId, node: u32) -> Inventory {
+    Inventory {
+        log,
+        backup: NodeId(node),
+        incarnation: LogId(node.into()),
+        stamp: 1,
+        sealed: Some(Duration::ZERO),
+        since_lease: Duration::ZERO,
+        seats: Vec::new(),
+        disk_since: None,
+        lacks_notes: None,
+        process_since: None,
+        lowest: None,
+        directories: Vec::new(),
+        replicas: Vec::new(),
+    }
 }

@@ -31,20 +31,9 @@ pub fn help(args: Args, reply: &mut Reply) -> Outcome {
     if !matches!(args, [_, word] if word.eq_ignore_ascii_case(b"help")) {
         return Err(unknown_subcommand(args));
     }
-    let (name, forms) = Command::find(args)?
-        .usage
-        .split_once(' ')
-        .unwrap_or_default();
-    let mut depth = 0;
-    let is_between_forms = |letter| {
-        depth += i32::from(matches!(letter, '[' | '<')) - i32::from(matches!(letter, ']' | '>'));
-        letter == '|' && depth == 0
-    };
-    let lines = Vec::from_iter(
-        forms
-            .split(is_between_forms)
-            .map(|it| format!("{name} {}", it.trim())),
-    );
+    let command = Command::find(args)?;
+    let name = command.name().as_str().to_uppercase();
+    let lines = Vec::from_iter(command.forms().map(|it| format!("{name} {it}")));
     reply.array(lines.len());
     lines.iter().for_each(|line| reply.status(line));
     Ok(())

@@ -61,6 +61,8 @@ impl Attempt<'_> {
     }
 }
 
+pub const UNBLOCKED: Stop = error("UNBLOCKED client unblocked via CLIENT UNBLOCK");
+
 /// For a command that has found nothing in its keys. It blocks if it may, and otherwise answers
 /// nil.
 pub fn block(
@@ -70,7 +72,7 @@ pub fn block(
     last_ids: Vec<StreamId>,
 ) -> Outcome {
     if call.attempt.ends_with_error {
-        return Err(error("UNBLOCKED client unblocked via CLIENT UNBLOCK"));
+        return Err(UNBLOCKED);
     }
     if !call.attempt.may_block {
         call.reply.null_array();
@@ -103,21 +105,19 @@ pub fn open<'a, 'log>(
 pub fn timeout_in_seconds(call: &mut Call, text: &[u8]) -> Outcome<Option<Duration>> {
     let seconds = parse_double(&mut call.keys, text)?.or_else(|| hexadecimal_seconds(text));
     let seconds = seconds.ok_or(error("ERR timeout is not a float or out of range"))?;
-    timeout(call, (seconds * 1000.0).ceil() as i64)
+    timeout(call.keys.rough_ms(), (seconds * 1000.0).ceil() as i64)
 }
 
-pub fn timeout_in_ms(call: &Call, text: &[u8]) -> Outcome<Option<Duration>> {
+pub fn timeout_in_ms(now_ms: u64, text: &[u8]) -> Outcome<Option<Duration>> {
     let ms = parse_integer(text).ok_or(error("ERR timeout is not an integer or out of range"))?;
-    timeout(call, ms)
+    timeout(now_ms, ms)
 }
 
-fn timeout(call: &Call, ms: i64) -> Outcome<Option<Duration>> {
+fn timeout(now_ms: u64, ms: i64) -> Outcome<Option<Duration>> {
     match ms {
         ..0 => Err(error("ERR timeout is negative")),
         0 => Ok(None),
-        _ if ms.checked_add_unsigned(call.keys.rough_ms()).is_none() => {
-            Err(error("ERR timeout is out of range"))
-        }
+        _ if ms.checked_add_unsigned(now_ms).is_none() => Err(error("ERR timeout is out of range")),
         _ => Ok(Some(Duration::from_millis(ms as u64))),
     }
 }

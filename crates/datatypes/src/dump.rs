@@ -7,7 +7,7 @@ use crate::call::Call;
 use crate::outcome::{Outcome, SYNTAX, Stop, TOO_MUCH, error, error_from};
 use crate::parser::ARGUMENTS_MAX;
 use scatterback_keyspace::Item;
-use scatterback_keyspace::collection::{Collection, ENTRY_OVERHEAD_BYTES, Type};
+use scatterback_keyspace::collection::{Collection, Type, memory_bytes};
 use scatterback_keyspace::contents::{self, Contents};
 use scatterback_protocol::steady::Calendar;
 use scatterback_rdb::{self as rdb, Blob, DECODING_WORK, Value};
@@ -71,7 +71,8 @@ pub fn restore(call: &mut Call) -> Outcome {
         return Err(TOO_MUCH);
     }
     value.convert_dates(|it| call.keys.deadline_at(it), |it| calendar.steady_ms(it));
-    contents::write(&mut call.keys, key, &from_rdb(&value), expires_at_ms)?;
+    let write = |keys: &mut _| contents::write(keys, key, &from_rdb(&value), expires_at_ms);
+    crate::telling::as_whole(&mut call.keys, key, write)?;
     call.reply.ok();
     Ok(())
 }
@@ -92,10 +93,8 @@ pub fn memory(call: &mut Call) -> Outcome {
         call.reply.null();
         return Ok(());
     };
-    let collection = Collection::of_value(&mut call.keys, key, value)?;
-    let bytes = collection.map_or(value.bytes.len() as u64, |it| it.stored_bytes());
     call.reply
-        .integer(ENTRY_OVERHEAD_BYTES + key.len() as u64 + bytes);
+        .integer(memory_bytes(key, value.kind, value.bytes));
     Ok(())
 }
 
@@ -111,11 +110,7 @@ pub fn object(call: &mut Call) -> Outcome {
             call.reply
                 .bulk(encoding(value, collection.map(|it| it.is_paged())));
         }
-        _ => {
-            return Err(error(
-                "ERR the use of keys is not tracked, since none is ever evicted",
-            ));
-        }
+        _ => return Err(error("ERR the time of a key's last use is not tracked")),
     }
     Ok(())
 }

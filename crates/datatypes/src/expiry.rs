@@ -74,6 +74,8 @@ impl Unit {
             .and_then(|ms| ms.checked_add_unsigned(self.origin_ms(call)));
         let date_ms = date_ms.ok_or_else(|| invalid_time(call))?.max(0) as u64;
         Ok(match self {
+            // It is over whatever the time is, so that needs no confirmation.
+            Unit::Seconds | Unit::Milliseconds if amount <= 0 => 0,
             Unit::Seconds | Unit::Milliseconds => call.keys.calendar.lifetime_until(date_ms),
             Unit::UnixSeconds | Unit::UnixMilliseconds => call.keys.deadline_at(date_ms),
         })

@@ -7,6 +7,8 @@ use crate::call::Call;
 use crate::outcome::{Outcome, SYNTAX, Stop, error};
 use scatterback_keyspace::Item;
 use scatterback_keyspace::collection::{Hash, Lifetime, NameIndex};
+use scatterback_keyspace::view::notes;
+use scatterback_protocol::events::Classes;
 
 pub const WRONG_COUNT: Stop =
     error("ERR numfields should be greater than 0 and match the provided number of fields");
@@ -78,6 +80,11 @@ pub fn hsetex(call: &mut Call) -> Outcome {
     }
     if is_allowed {
         hash.put_all(&mut call.keys, &fields, lifetime)?;
+        let count = match lifetime {
+            Lifetime::Until(at_ms) => 2 + usize::from(call.keys.is_past(Some(at_ms))),
+            _ => 1,
+        };
+        (["hset", "hexpire", "hexpired"][..count].iter()).for_each(|it| name_event(call, it));
     }
     call.reply.flag(is_allowed);
     Ok(())
@@ -165,6 +172,7 @@ fn change_each<'a, 'log>(
         Ok(())
     })?;
     let (mut index, mut changed) = (NameIndex::new(&call.keys, 0), Vec::new());
+    let mut has_effect = false;
     call.reply.array(names.len());
     for (&name, mut field) in names.iter().zip(fields) {
         call.keys
@@ -180,9 +188,20 @@ fn change_each<'a, 'log>(
         if answer(call, field) && field.is_some() && !is_changed {
             index.insert(name);
             changed.push(name);
+            has_effect |= new.is_some() || field.is_some_and(|it| it.deadline.is_some());
         }
     }
+    match new {
+        _ if !has_effect => {}
+        None => name_event(call, "hpersist"),
+        _ if call.keys.is_past(new) => name_event(call, "hexpired"),
+        _ => name_event(call, "hexpire"),
+    }
     hash.set_deadlines(&mut call.keys, &changed, new)
+}
+
+fn name_event(call: &mut Call, name: &'static str) {
+    notes::name(&mut call.keys, (Classes::HASH, name), call.args[1]);
 }
 
 /// What comes before the word `FIELDS`, and what follows it. Without that word, neither has anything.

@@ -3,6 +3,9 @@
 use crate::arguments::{Keyword, integer};
 use crate::call::Call;
 use crate::outcome::{Outcome, SYNTAX, error};
+use crate::telling::as_whole;
+use crate::view::View;
+use scatterback_keyspace::changes::tell;
 use scatterback_keyspace::collection::{Collection, Type};
 use scatterback_keyspace::string::using_only;
 use scatterback_log::Kind;
@@ -80,32 +83,47 @@ pub fn copy(call: &mut Call) -> Outcome {
         value = None;
     }
     if let Some(value) = value {
-        match Collection::of_value(&mut call.keys, from, value)? {
-            Some(collection) => collection.copy_to(&mut call.keys, to)?,
-            None => call.keys.put_copy(to, value, value.expires_at_ms),
-        }
+        as_whole(&mut call.keys, to, |keys| {
+            match Collection::of_value(keys, from, value)? {
+                Some(collection) => collection.copy_to(keys, to)?,
+                None => keys.put_copy(to, value, value.expires_at_ms),
+            }
+            Ok(())
+        })?;
     }
     call.reply.flag(value.is_some());
     Ok(())
 }
 
-fn move_value(call: &mut Call, overwrite: bool) -> Outcome<bool> {
+fn move_value<'a>(call: &mut Call<'a, '_>, overwrite: bool) -> Outcome<bool> {
     let (from, to) = (call.args[1], call.args[2]);
     let value = call.keys.get(from)?.ok_or(error("ERR no such key"))?;
     if from == to || !overwrite && call.keys.get(to)?.is_some() {
         return Ok(false);
     }
     call.keys.pass_ties(from, to);
+    let is_far = call.keys.is_across() && Slot::of(from) != Slot::of(to);
     if let Some(collection) = Collection::of_value(&mut call.keys, from, value)? {
         // Pages cannot change their slot.
-        if call.keys.is_across() && Slot::of(from) != Slot::of(to) {
-            call.keys.moving(|keys| collection.copy_to(keys, to))?;
+        if is_far {
+            as_whole(&mut call.keys, to, |keys| {
+                keys.moving(|keys| collection.copy_to(keys, to))
+            })?;
             call.keys.delete(from);
             return Ok(true);
         }
         collection.note_renamed(&mut call.keys, to);
     }
-    call.keys.put_copy(to, value, value.expires_at_ms);
+    let put = |keys: &mut View<'a, '_>| {
+        keys.put_copy(to, value, value.expires_at_ms);
+        Ok(())
+    };
+    match is_far {
+        true => as_whole(&mut call.keys, to, put)?,
+        false => {
+            tell(&mut call.keys, from, |it| it.say("RENAME", &[to])).by(&mut call.keys, put)?
+        }
+    }
     call.keys.delete(from);
     Ok(true)
 }

@@ -10,6 +10,7 @@
 //! | `collections`, `scan` | what the types have in common |
 //! | `blocking` | asking to wait for a key |
 //! | `named` | the keys and fields that a request has written |
+//! | `telling` | what the feed of changes is told of a few commands |
 //! | the others | a family of commands each |
 
 pub mod algebra;
@@ -38,6 +39,7 @@ pub mod sort;
 pub mod sorted_sets;
 pub mod streams;
 pub mod strings;
+mod telling;
 
 use scatterback_keyspace::{outcome, view};
 use scatterback_resp::{parser, reply};

@@ -5,6 +5,7 @@ use crate::arguments::{Keyword, integer};
 use crate::blocking;
 use crate::call::Call;
 use crate::outcome::{Outcome, SYNTAX, error};
+use crate::telling::as_sent;
 use scatterback_keyspace::Item;
 use scatterback_keyspace::collection::{Collection, Type};
 use std::time::Duration;
@@ -108,7 +109,8 @@ pub fn linsert(call: &mut Call) -> Outcome {
         [] => call.reply.integer(if list.exists() { -1 } else { 0 }),
         [pivot, ..] => {
             let rank = pivot + u64::from(side == End::Back);
-            list.insert_at(&mut call.keys, rank, &[Item::named(call.args[4])])?;
+            let new = [Item::named(call.args[4])];
+            as_sent(call, "LINSERT", |keys| list.insert_at(keys, rank, &new))?;
             call.reply.integer(list.len());
         }
     }
@@ -127,7 +129,7 @@ pub fn lrem(call: &mut Call) -> Outcome {
         u64::MAX,
     )?;
     call.reply.integer(ranks.len());
-    list.remove_each(&mut call.keys, ranks)
+    as_sent(call, "LREM", |keys| list.remove_each(keys, ranks))
 }
 
 pub fn lpos(call: &mut Call) -> Outcome {

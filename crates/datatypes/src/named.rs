@@ -1,6 +1,7 @@
 //! The keys and fields that one request's write commands have named, and what they did to them.
 
 use foldhash::fast::FixedState;
+use scatterback_protocol::checksum::checksum;
 use scatterback_protocol::trade::Removal;
 use std::hash::{BuildHasher, Hash};
 use std::ops::Range;
@@ -14,6 +15,9 @@ pub const ANY_FIELD: u64 = 2;
 
 /// On a field: it was taken or made by a command that did not name it. That makes others late, and not the command itself.
 pub const TAKEN: u64 = 2;
+
+/// It changes whenever [`field_name`] does, so that another build's fields match no key.
+const HASH_SEED: u64 = 12;
 
 /// A trim of more entries is late for any write of its stream.
 const TRIMMED_MAX: u64 = 256;
@@ -65,7 +69,13 @@ pub struct Named {
 }
 
 pub fn hash(name: impl Hash) -> u64 {
-    FixedState::default().hash_one(name) & !MARKS
+    FixedState::with_seed(HASH_SEED).hash_one(name) & !MARKS
+}
+
+/// A key's hash may differ from build to build. A field's part of its name does not, since entries list it.
+#[inline]
+fn field_name(key: u64, field: u32) -> u64 {
+    key ^ u64::from(field << 2)
 }
 
 /// The bits of a [mark](Named::mark_of). Release 0.5.0 sends and reads only the lowest two.
@@ -131,7 +141,7 @@ impl Named {
         let of = |field| {
             (
                 name.hash,
-                hash((name.hash, field)) | u64::from(are_replaced),
+                field_name(name.hash, checksum(field)) | u64::from(are_replaced),
             )
         };
         self.fields.extend(fields.map(of));
@@ -141,7 +151,7 @@ impl Named {
     pub fn note_taken<'a>(&mut self, key: &[u8], members: impl Iterator<Item = &'a [u8]>) {
         let key = hash(key);
         self.fields
-            .extend(members.map(|it| (key, hash((key, it)) | TAKEN)));
+            .extend(members.map(|it| (key, field_name(key, checksum(it)) | TAKEN)));
     }
 
     /// The same for too many to list.
@@ -155,7 +165,7 @@ impl Named {
     #[inline]
     pub fn note_entry(&mut self, key: &[u8], number: u64, trimmed: Range<u64>) {
         let of_key = hash(key);
-        let field = |number: u64| (of_key, hash((of_key, number)) | REPLACED);
+        let field = |number: u64| (of_key, field_name(of_key, number as u32) | REPLACED);
         self.fields.push((of_key, field(number).1 | TAKEN));
         if trimmed.end - trimmed.start > TRIMMED_MAX {
             self.note_many_taken(key);
@@ -176,6 +186,7 @@ impl Named {
         if std::mem::replace(&mut self.is_tidy, true) || self.names.len() <= 1 {
             return;
         }
+        self.fields.sort_unstable_by_key(|it| it.0);
         self.names.sort_unstable_by_key(|it| it.hash);
         self.names.dedup_by(|other, it| {
             let is_same = other.hash == it.hash;
@@ -223,6 +234,22 @@ impl Named {
     #[inline]
     pub fn fields(&self) -> impl DoubleEndedIterator<Item = u64> + ExactSizeIterator {
         self.fields.iter().map(|it| it.1)
+    }
+
+    /// One key's fields, as entries list them.
+    #[inline]
+    pub fn listed_of(&self, name: &Name) -> impl ExactSizeIterator<Item = u32> {
+        let all = self.fields_by_hash(name.hash);
+        all.iter().map(|it| ((it.0 ^ it.1) & !TAKEN) as u32)
+    }
+
+    /// Those of them for which it can be late.
+    pub fn chosen_of(&self, name: &Name) -> Vec<u32> {
+        let all = self.fields_by_hash(name.hash).iter();
+        Vec::from_iter(
+            all.filter(|it| it.1 & TAKEN == 0)
+                .map(|it| (it.0 ^ it.1) as u32),
+        )
     }
 
     #[inline]
@@ -279,7 +306,12 @@ impl Named {
     }
 
     pub fn fields_of(&self, key: &[u8]) -> &[(u64, u64)] {
-        let (key, all) = (hash(key), &self.fields);
+        self.fields_by_hash(hash(key))
+    }
+
+    #[inline]
+    fn fields_by_hash(&self, key: u64) -> &[(u64, u64)] {
+        let all = &self.fields;
         &all[all.partition_point(|it| it.0 < key)..all.partition_point(|it| it.0 <= key)]
     }
 

@@ -15,6 +15,8 @@ use crate::view::REQUEST_WORK_MAX;
 use scatterback_keyspace::Item;
 use scatterback_keyspace::collection::{Collection, Type};
 use scatterback_keyspace::stream::{History, Stream, StreamEntry, StreamId};
+use scatterback_keyspace::view::notes;
+use scatterback_protocol::events::Classes;
 use std::time::Duration;
 
 const INVALID_ID: Stop = error("ERR Invalid stream ID specified as stream command argument");
@@ -87,6 +89,9 @@ pub fn xadd(call: &mut Call) -> Outcome {
         .collect();
     stream.append(&mut call.keys, &[StreamEntry { id, fields }])?;
     let trimmed = options.trim(call, &mut stream)?;
+    if trimmed > 0 {
+        notes::name(&mut call.keys, (Classes::STREAM, "xtrim"), call.args[1]);
+    }
     let added = stream.history().entries_added;
     let gone = added.saturating_sub(stream.len());
     (call.named).note_entry(call.args[1], added, gone.saturating_sub(trimmed)..gone);
@@ -324,7 +329,10 @@ impl<'a> Reading<'a> {
                 ("streams", [_, ..]) => break,
                 ("count", [it, rest @ ..]) => (count, args) = (integer(it)?, rest),
                 ("block", [ms, rest @ ..]) => {
-                    (timeout, args) = (Some(blocking::timeout_in_ms(call, ms)?), rest)
+                    (timeout, args) = (
+                        Some(blocking::timeout_in_ms(call.keys.rough_ms(), ms)?),
+                        rest,
+                    )
                 }
                 ("group", &[group, consumer, ref rest @ ..]) => {
                     only_of_group("GROUP")?;

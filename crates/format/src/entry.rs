@@ -21,6 +21,7 @@
 //! have the date of the last change, and above it two bits that say when the key was last replaced: never,
 //! at that date, or at the one in the 8 bytes before. From level 10 on, their fourth value says that each date has
 //! its lag in the 4 bytes before it. The first three are then above the last date's lag.
+//! From level 12 on, a [list of fields](crate::field_dates) may follow, with its length in 2 bytes, and the byte 255.
 //!
 //! The checksum is the CRC-32C of everything from `kind` on, xored with a scramble of label and
 //! assignment. So a copy can be restamped without reading its value, and still has the checksum it
@@ -50,6 +51,8 @@ const LAG_BYTES: usize = 4;
 const REPLACED_THEN: u8 = 1;
 const REPLACED_BEFORE: u8 = 2;
 const WITH_LAGS: u8 = 3;
+const WITH_FIELDS: u8 = 255;
+pub(crate) const FIELDS_END_BYTES: usize = 3;
 
 const TIES: u8 = 3 << 6;
 const LISTED: u8 = 1 << 6;
@@ -83,6 +86,10 @@ pub enum Kind {
     Verdict = 12,
     /// How an entry differs from its key's last: see [`crate::patch`]. No index ever refers to one.
     Patch = 13,
+    /// What its record did, for the feed: see [`crate::change`]. It needs level 12.
+    Change = 14,
+    /// The number up to which its slot's changes have been given up. It needs level 12 too.
+    Floor = 15,
     /// Says which keys a lost part of a log may have held: see [`crate::scar`]. It needs level 9.
     Scar = 16,
     /// Stands in the place of a value that a loss has made unknown. It needs level 9 too.
@@ -113,7 +120,29 @@ pub struct Entry<'a> {
     pub key: &'a [u8],
     pub value: &'a [u8],
     pub ties: Ties<'a>,
-    pub dates: Dates,
+    pub dates: EntryDates<'a>,
+}
+
+/// What an entry knows of when its key was written.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct EntryDates<'a> {
+    pub key: Dates,
+    /// A [list](crate::field_dates) that holds only beside those dates, or nothing.
+    pub fields: &'a [u8],
+}
+
+impl EntryDates<'_> {
+    pub const NONE: EntryDates<'static> = EntryDates {
+        key: Dates::NONE,
+        fields: &[],
+    };
+}
+
+impl From<Dates> for EntryDates<'_> {
+    #[inline]
+    fn from(key: Dates) -> Self {
+        EntryDates { key, fields: &[] }
+    }
 }
 
 /// An entry before it is appended, which is when it gets its slot, assignment and number.
@@ -125,7 +154,7 @@ pub struct Write<'a> {
     pub value: &'a [u8],
     pub ties: Ties<'a>,
     /// Only the keys of clients have any, and the tombstones that stand for writes which changed nothing.
-    pub dates: Dates,
+    pub dates: EntryDates<'a>,
 }
 
 /// An entry whose checksum has not been looked at.
@@ -219,6 +248,8 @@ impl Kind {
             11 => Promise,
             12 => Verdict,
             13 => Patch,
+            14 => Change,
+            15 => Floor,
             16 => Scar,
             17 => Lost,
             _ => return None,
@@ -253,10 +284,30 @@ impl Ties<'_> {
 
 /// The room that these take in the log.
 #[inline]
-pub fn date_bytes(dates: Dates) -> usize {
+pub fn date_bytes(dates: EntryDates) -> usize {
+    match dates.fields.len() {
+        0 => key_date_bytes(dates.key),
+        bytes => key_date_bytes(dates.key) + bytes + FIELDS_END_BYTES,
+    }
+}
+
+#[inline]
+fn key_date_bytes(dates: Dates) -> usize {
     let are_two = dates.replaced != Date::NONE && dates.replaced != dates.changed;
     let each = DATE_BYTES + LAG_BYTES * usize::from(dates.have_lag());
     each * (usize::from(dates.changed != Date::NONE) + usize::from(are_two))
+}
+
+/// Parts the end of an entry that has dates into what comes before its list of fields, and that list.
+#[inline(always)]
+fn split_fields(all: &[u8]) -> Option<(&[u8], &[u8])> {
+    let [rest @ .., low, high, WITH_FIELDS] = all else {
+        return Some((all, &[]));
+    };
+    rest.split_at_checked(
+        rest.len()
+            .checked_sub(u16::from_le_bytes([*low, *high]).into())?,
+    )
 }
 
 impl<'a> Write<'a> {
@@ -267,7 +318,7 @@ impl<'a> Write<'a> {
             key,
             value: &[],
             ties: Ties::None,
-            dates: Dates::NONE,
+            dates: EntryDates::NONE,
         }
     }
 
@@ -318,8 +369,16 @@ impl<'a> Write<'a> {
         }
         put(out, key_at(label), self.key);
         put(out, key_at(label) + self.key.len(), self.value);
-        let (dates_at, dates) = (out.len() - date_bytes, self.dates);
+        let (dates_at, EntryDates { key: dates, fields }) = (out.len() - date_bytes, self.dates);
         if date_bytes > 0 {
+            let mut dates_end = out.len();
+            if !fields.is_empty() {
+                let length = u16::try_from(fields.len()).expect("lists are kept short");
+                let [low, high] = length.to_le_bytes();
+                dates_end -= fields.len() + FIELDS_END_BYTES;
+                put(out, dates_end, fields);
+                put(out, dates_end + fields.len(), &[low, high, WITH_FIELDS]);
+            }
             let lag_bytes = LAG_BYTES * usize::from(dates.have_lag());
             let mut put_date = |at, date: Date, mut mode: u8| {
                 if lag_bytes > 0 {
@@ -333,7 +392,7 @@ impl<'a> Write<'a> {
                 let word = date.word | u64::from(mode) << Date::BITS;
                 put(out, at + lag_bytes, &word.to_le_bytes())
             };
-            let last_at = dates_at + date_bytes - lag_bytes - DATE_BYTES;
+            let last_at = dates_end - lag_bytes - DATE_BYTES;
             let mode = match dates.replaced {
                 Date::NONE => 0,
                 _ if last_at == dates_at => REPLACED_THEN,
@@ -463,12 +522,19 @@ impl<'a> Encoded<'a> {
     }
 
     #[inline]
-    pub fn dates(self) -> Dates {
+    pub fn dates(self) -> EntryDates<'a> {
         self.rest_and_dates().1
     }
 
+    /// The `fields` of [`Self::dates`].
     #[inline]
-    fn rest_and_dates(self) -> (&'a [u8], Dates) {
+    pub fn listed_fields(self) -> &'a [u8] {
+        let is_dated = self.header[KIND_AT] & DATED != 0;
+        (is_dated.then(|| split_fields(self.rest())).flatten()).map_or(&[], |it| it.1)
+    }
+
+    #[inline]
+    fn rest_and_dates(self) -> (&'a [u8], EntryDates<'a>) {
         let all = self.rest();
         let last_date = |bytes: &'a [u8]| {
             let (rest, word) = bytes.split_last_chunk()?;
@@ -486,7 +552,8 @@ impl<'a> Encoded<'a> {
             ))
         };
         let split = || {
-            let (rest, changed, mode) = last_date(all)?;
+            let (rest, fields) = split_fields(all)?;
+            let (rest, changed, mode) = last_date(rest)?;
             let (rest, replaced, _) = match mode {
                 0 => (rest, Date::NONE, 0),
                 REPLACED_THEN => (rest, changed, 0),
@@ -497,10 +564,12 @@ impl<'a> Encoded<'a> {
                 true => changed,
                 false => replaced,
             };
-            Some((rest, Dates { changed, replaced }))
+            let key = Dates { changed, replaced };
+            let fields = if changed == Date::NONE { &[] } else { fields };
+            Some((rest, EntryDates { key, fields }))
         };
         let is_dated = self.header[KIND_AT] & DATED != 0;
-        (is_dated.then(split).flatten()).unwrap_or((all, Dates::NONE))
+        (is_dated.then(split).flatten()).unwrap_or((all, EntryDates::NONE))
     }
 
     #[inline]
@@ -636,7 +705,7 @@ mod tests {
         key: b"k",
         value: b"vv",
         ties: Ties::None,
-        dates: Dates::NONE,
+        dates: EntryDates::NONE,
     };
 
     fn record() -> Vec<u8> {
@@ -701,15 +770,18 @@ mod tests {
             let date = |word, lag_us| Date { word, lag_us };
             let (changed, replaced) = (date(0x0102, lags[0]), date(replaced, lags[1]));
             let ties = Ties::Listed(b"list");
-            let dates = Dates { changed, replaced };
-            let write = Write { ties, dates, ..SET };
-            let mut bytes = vec![0; write.encoded_bytes()];
-            write.encode(Slot::at(1), AssignmentId(7), Seq(9), true, &mut bytes);
-            assert!(bytes[KIND_AT] == 0x62 && bytes.ends_with(end));
-            assert_eq!(
-                Write::from(Encoded::checked(&bytes).unwrap().decode()),
-                write
-            );
+            for (fields, more) in [(&b""[..], &b""[..]), (b"ab", b"ab\x02\0\xff")] {
+                let key = Dates { changed, replaced };
+                let dates = EntryDates { key, fields };
+                let write = Write { ties, dates, ..SET };
+                let mut bytes = vec![0; write.encoded_bytes()];
+                write.encode(Slot::at(1), AssignmentId(7), Seq(9), true, &mut bytes);
+                assert!(bytes[KIND_AT] == 0x62 && bytes.ends_with(&[end, more].concat()));
+                assert_eq!(
+                    Write::from(Encoded::checked(&bytes).unwrap().decode()),
+                    write
+                );
+            }
         }
     }
 

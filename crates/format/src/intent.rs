@@ -142,7 +142,7 @@ mod tests {
         };
         let dates = Dates::of(date(100, 9, 20), true).and(Dates::of(date(110, 5, 10), false));
         let first = Write {
-            dates,
+            dates: dates.into(),
             ..Write::tombstone(b"first")
         };
         let second = Write::tombstone(b"second");

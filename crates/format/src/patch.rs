@@ -8,11 +8,13 @@
 //! edit: | bytes to keep | bytes to drop | bytes to add | those bytes |        (counts in LEB128)
 //! ```
 //!
-//! Whatever follows the last edit is kept. It needs feature level 7.
+//! Whatever follows the last edit is kept. It needs feature level 7. The last byte of a patch's
+//! [list of fields](crate::field_dates) stands for so many from the end of its base's. The result's checksum is then
+//! xored with that of the result from those bytes on, which takes them out of it. So a value can be salvaged without them.
 
-use crate::entry::{Encoded, Kind, Write};
+use crate::entry::{Encoded, EntryDates, FIELDS_END_BYTES, Kind, Write};
 use crate::varint::Varint;
-use scatterback_protocol::Seq;
+use scatterback_protocol::{Seq, checksum::checksum};
 
 /// So many patches may follow a whole entry. It bounds the reads for a key that is served on demand.
 pub const CHAIN_MAX: usize = 15;
@@ -55,10 +57,37 @@ pub fn diff(mut old: &[u8], mut new: &[u8], bytes_max: usize, out: &mut Vec<u8>)
     false
 }
 
+/// Makes `out` the list of fields of a patch.
+#[inline]
+pub fn diff_fields(old: &[u8], new: &[u8], out: &mut Vec<u8>) {
+    out.clear();
+    if !new.is_empty() {
+        let kept = match new.ends_with(old) {
+            true => old.len(),
+            false => same_at_end(old, new),
+        };
+        let kept = u8::try_from(kept).unwrap_or(u8::MAX);
+        out.extend_from_slice(&new[..new.len() - usize::from(kept)]);
+        out.push(kept);
+    }
+}
+
 /// Says in the value of a patch what it applies to, and what it must give.
-pub fn seal(value: &mut [u8], base: Seq, result: Encoded) {
+pub fn seal((value, fields): (&mut [u8], &[u8]), base: Seq, result: Encoded) {
     value[..4].copy_from_slice(&base.0.to_le_bytes()[..4]);
-    value[4..PREAMBLE_BYTES].copy_from_slice(&result.crc().to_le_bytes());
+    value[4..PREAMBLE_BYTES].copy_from_slice(&sum_of(result, fields));
+}
+
+/// For a patch with this list of fields.
+#[inline]
+fn sum_of(result: Encoded, fields: &[u8]) -> [u8; 4] {
+    let of_kept = match fields.last() {
+        None | Some(0) => 0,
+        Some(&kept) => {
+            checksum(&result.bytes()[result.len() - usize::from(kept) - FIELDS_END_BYTES..])
+        }
+    };
+    (result.crc() ^ of_kept).to_le_bytes()
 }
 
 /// Whether the patch was made for the entry of its key with this number.
@@ -86,15 +115,30 @@ pub fn try_on(base: Encoded, patch: Encoded) -> Option<Vec<u8>> {
         value.extend_from_slice(edits.split_off(..added? as usize)?);
     }
     value.extend_from_slice(rest);
-    let write = Write {
-        kind: old.kind,
-        value: &value,
-        ..new.into()
+    let (&kept, added) = new.dates.fields.split_last().unwrap_or((&0, &[]));
+    let kept_at = old.dates.fields.len().checked_sub(kept.into());
+    let own = kept_at.filter(|_| kept == 0 || follows(patch, base.seq()));
+    let blank = &[0; u8::MAX as usize][..kept.into()];
+    let fields = [added, own.map_or(blank, |at| &old.dates.fields[at..])].concat();
+    u16::try_from(fields.len()).ok()?;
+    let with = |fields| {
+        let write = Write {
+            kind: old.kind,
+            value: &value,
+            dates: EntryDates {
+                fields,
+                ..new.dates
+            },
+            ..new.into()
+        };
+        let mut bytes = vec![0; write.encoded_bytes()];
+        write.encode(new.slot, new.assignment, new.seq, true, &mut bytes);
+        bytes
     };
-    let mut bytes = vec![0; write.encoded_bytes()];
-    write.encode(new.slot, new.assignment, new.seq, true, &mut bytes);
-    let is_right = Encoded::parse(&bytes).is_ok_and(|it| it.crc().to_le_bytes() == preamble[4..]);
-    is_right.then_some(bytes)
+    let bytes = with(&fields);
+    let is_right =
+        Encoded::parse(&bytes).is_ok_and(|it| sum_of(it, new.dates.fields) == preamble[4..]);
+    is_right.then(|| if own.is_some() { bytes } else { with(&[]) })
 }
 
 /// Where in each the two go on alike, if that is within about `room` bytes of the start of `new`.
@@ -191,7 +235,7 @@ mod tests {
         let mut value = Vec::new();
         diff(old, new, 9999, &mut value).then_some(())?;
         let (base, result) = (entry(Kind::String, 5, old), entry(Kind::String, 9, new));
-        seal(&mut value, Seq(5), Encoded::parse(&result).unwrap());
+        seal((&mut value, &[]), Seq(5), Encoded::parse(&result).unwrap());
         let patch = entry(Kind::Patch, 9, &value);
         let on = |base: &[u8]| {
             apply(
@@ -218,6 +262,45 @@ mod tests {
             b"\x35\x05\0\xa7\x0b\0\x03new"
         );
         assert_eq!(edits(old.as_bytes(), old.as_bytes()).unwrap(), b"");
+    }
+
+    #[test]
+    fn a_list_of_fields_goes_on_from_its_bases_and_is_dropped_on_any_other() {
+        let key = crate::entry::Dates::of(crate::entry::Date::of_word(999), false);
+        let encode = |kind, seq, value, fields| {
+            let dates = EntryDates { key, fields };
+            let write = Write {
+                kind,
+                value,
+                dates,
+                ..Write::tombstone(b"k")
+            };
+            let mut bytes = vec![0; write.encoded_bytes()];
+            write.encode(Slot::at(1), AssignmentId(1), Seq(seq), true, &mut bytes);
+            bytes
+        };
+        let version = |seq, fields| encode(Kind::Collection, seq, b"value", fields);
+        let (mut value, mut fields) = (Vec::new(), Vec::new());
+        assert!(diff(b"value", b"value", 99, &mut value));
+        diff_fields(b"old", b"new old", &mut fields);
+        assert_eq!(fields, b"new \x03");
+        let result = version(9, b"new old");
+        seal(
+            (&mut value, &fields),
+            Seq(5),
+            Encoded::parse(&result).unwrap(),
+        );
+        let patch = encode(Kind::Patch, 9, &value, &fields);
+        let on = |base: Vec<u8>| {
+            try_on(
+                Encoded::parse(&base).unwrap(),
+                Encoded::parse(&patch).unwrap(),
+            )
+        };
+        assert_eq!(on(version(5, b"old")), Some(result));
+        assert_eq!(on(version(4, b"older")), Some(version(9, b"")));
+        assert_eq!(on(version(5, b"")), Some(version(9, b"")));
+        assert_eq!(on(encode(Kind::Collection, 4, b"other", b"old")), None);
     }
 
     #[test]

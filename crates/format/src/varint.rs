@@ -25,6 +25,16 @@ impl Varint {
         last + 1
     }
 
+    /// Adds one number to the end of `out`.
+    #[inline(always)]
+    pub fn push(mut number: u64, out: &mut Vec<u8>) {
+        while number >= 0x80 {
+            out.push(number as u8 | 0x80);
+            number >>= 7;
+        }
+        out.push(number as u8);
+    }
+
     /// Takes one number from the front of `bytes`.
     #[inline(always)]
     pub fn read(bytes: &mut &[u8]) -> Option<u64> {

@@ -24,6 +24,10 @@ pub struct Borrowed {
     pub(crate) mark: [u8; 3],
     pub(crate) value_bytes_max: usize,
     pub(crate) losses: Losses,
+    /// It holds for all runs of an attempt, so that a convoy's change has all of its riders or none.
+    pub(crate) is_fed: bool,
+    /// A key of which it has no copy does not exist.
+    pub lacks_nothing: bool,
     entries: BTreeMap<Vec<u8>, WriteList>,
     /// The slot and the id of each alias.
     collections: Vec<(Slot, u64)>,
@@ -40,6 +44,8 @@ impl Borrowed {
             mark: [0xf8 | first, second, third],
             value_bytes_max: log.value_bytes_max(),
             losses: log.losses().clone(),
+            is_fed: log.feed().is_on(),
+            lacks_nothing: false,
             entries: BTreeMap::new(),
             collections: Vec::new(),
             aliases: BTreeMap::new(),
@@ -163,6 +169,7 @@ impl Borrowed {
             .strip_prefix(&self.mark)
             .and_then(split)
             .is_some_and(is_new)
+            || self.lacks_nothing && !self.has(key)
         {
             true => Write::tombstone(key),
             false => self.entries.get(key)?.iter().next()?,

@@ -358,7 +358,7 @@ pub(crate) fn rewrite(log: &mut Log, found: &Found, ties: Ties, work: &mut usize
         key: &found.key,
         value: &value,
         ties,
-        dates: entry.dates,
+        dates: entry.dates.key.into(),
     };
     *work += WITHHOLDING_WORK + write.encoded_bytes();
     log.append_removal(found.slot, &[write]).ok()

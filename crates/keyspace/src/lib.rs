@@ -19,6 +19,7 @@
 //! | `read_ahead` | overlapping the cache misses of pipelined requests |
 //! | `contents` | reading and writing a whole value of any type |
 //! | `captured` | the same from a copy of a slot's entries, away from the log |
+//! | `changes` | what a request has done, as commands for the feed |
 //! | `borrowed` | the copies on which a request across slots runs |
 //! | `plan` | the order of writes that are too many for one record |
 //! | `ties` | which keys were written together |
@@ -29,6 +30,7 @@
 
 pub mod borrowed;
 pub mod captured;
+pub mod changes;
 pub mod check;
 pub mod collection;
 pub mod contents;

@@ -19,11 +19,13 @@ use std::cell::Cell;
 pub const CALLED_IN: Stop = Stop::Unfinished;
 
 /// One run of a job on one slot.
+#[derive(Clone)]
 pub struct Loan {
     log: Borrower<Log>,
     pub(crate) terms: Terms,
     pub(crate) value_bytes_max: usize,
     pub(crate) losses: Losses,
+    pub(crate) is_fed: bool,
     /// Of the collections that it has made, in order.
     pub(crate) new_ids: Vec<u64>,
     /// The log's last entry when the job's time was read.
@@ -68,6 +70,7 @@ impl Loan {
             terms,
             value_bytes_max: log.value_bytes_max(),
             losses: log.losses().clone(),
+            is_fed: log.feed().is_on(),
             new_ids: Vec::new(),
             timed_at,
             has_met_later: Cell::new(false),
@@ -193,7 +196,7 @@ pub(crate) fn copy<'a>(entry: Entry, key: &'a [u8], arena: &'a Bump) -> &'a Entr
         key,
         value: arena.alloc_slice_copy(entry.value),
         ties: copy_ties(entry.ties, arena),
-        dates: entry.dates,
+        dates: entry.dates.key.into(),
     })
 }
 

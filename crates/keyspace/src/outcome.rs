@@ -162,6 +162,12 @@ pub fn too_large(value_bytes_max: usize) -> Stop {
     Stop::Refused(format!("{TOO_LARGE}: {limits}").into())
 }
 
+/// The refusal of a reply that has overflowed where it had all the room that any gets.
+pub fn reply_too_large(bytes_max: usize) -> Stop {
+    let why = format!("ERR the reply may have {bytes_max} bytes, so the request has had no effect");
+    Stop::Refused(why.into())
+}
+
 /// The error for too few or too many arguments, in Redis's words.
 pub fn wrong_arity(command: &str) -> Stop {
     errors::wrong_arity(command).into()

@@ -4,6 +4,7 @@
 pub(crate) mod groups;
 pub(crate) mod rows;
 
+use crate::changes::{tell, text};
 use crate::collection::{Collection, Type, cost::OPEN_WORK};
 use crate::item::Item;
 use crate::order::Order;
@@ -172,7 +173,15 @@ impl<'a: 'log, 'log> Stream<'a, 'log> {
     /// This creates the stream if it does not exist.
     pub fn set_history(&mut self, keys: &mut View<'a, 'log>, history: History) {
         let metadata = history.encode(keys, self.items.metadata());
-        self.items.set_metadata(keys, metadata);
+        let told = tell(keys, self.items.key, |it| {
+            let (last, added) = (text(history.last_id), text(history.entries_added));
+            let deleted = text(history.max_deleted_id);
+            it.say(
+                "XSETID",
+                &[&last, b"ENTRIESADDED", &added, b"MAXDELETEDID", &deleted],
+            );
+        });
+        told.by(keys, |keys| self.items.set_metadata(keys, metadata));
     }
 
     /// The entries' ids must ascend from above the last one's.
@@ -185,7 +194,14 @@ impl<'a: 'log, 'log> Stream<'a, 'log> {
         };
         (self.items).plan_metadata(history.encode(keys, self.items.metadata()));
         let items = as_items(keys, entries);
-        self.items.insert_at(keys, self.items.len(), items)?;
+        let told = tell(keys, self.items.key, |it| {
+            for entry in entries {
+                let (id, fields) = (text(entry.id), entry.fields.iter());
+                let words = fields.flat_map(|it| [it.name, it.value]);
+                it.say("XADD", &Vec::from_iter([&id[..]].into_iter().chain(words)));
+            }
+        });
+        told.by(keys, |it| self.items.insert_at(it, self.items.len(), items))?;
         self.announce(keys);
         Ok(())
     }
@@ -196,18 +212,29 @@ impl<'a: 'log, 'log> Stream<'a, 'log> {
         if ranks.is_empty() {
             return Ok(false);
         }
-        keys.removing(|keys| {
+        let told = tell(keys, self.items.key, |it| it.say("XDEL", &[&text(id)]));
+        let delete = |keys: &mut _| {
             self.remove_range(keys, ranks)?;
             let mut history = self.history();
             history.max_deleted_id = history.max_deleted_id.max(id);
             self.set_history(keys, history);
             Ok(true)
-        })
+        };
+        keys.removing(|keys| told.by(keys, delete))
     }
 
     /// Removes the entries with these ranks, as a trim does.
     pub fn remove_range(&mut self, keys: &mut View<'a, 'log>, ranks: Range<u64>) -> Outcome {
-        self.items.remove_range(keys, self.among_items(ranks))
+        let told = tell(keys, self.items.key, |it| match ranks.start {
+            0 => it.say(
+                "XTRIM",
+                &[b"MAXLEN", &text(self.len().saturating_sub(ranks.end))],
+            ),
+            _ => it.give_up(),
+        });
+        told.by(keys, |it| {
+            self.items.remove_range(it, self.among_items(ranks))
+        })
     }
 
     /// The ranks of the entries with these ids.

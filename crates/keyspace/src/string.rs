@@ -7,6 +7,7 @@
 //! A chunk is stored without its trailing zeros, so a sparse bitmap takes little memory. The
 //! collection's metadata has the string's length and the chunks' size, in four bytes each.
 
+use crate::changes::{tell, text};
 use crate::collection::{Collection, Type};
 use crate::item::Item;
 use crate::outcome::{CORRUPT, Outcome, Stop, WRONG_TYPE};
@@ -221,6 +222,17 @@ impl<'a: 'log, 'log> Text<'a, 'log> {
 
     /// Overwrites the bytes from `offset` on. If the string is shorter than that, zeros fill the gap.
     pub fn patch(&mut self, keys: &mut View<'a, 'log>, offset: usize, new: &[u8]) -> Outcome {
+        // An empty `SETRANGE` would do nothing.
+        let told = tell(keys, self.key, |it| match new {
+            [] if offset > self.len() => it.say("SETRANGE", &[&text(offset - 1), &[0]]),
+            [] if self.exists => {}
+            [] => it.string(new, None),
+            _ => it.say("SETRANGE", &[&text(offset), new]),
+        });
+        told.by(keys, |keys| self.overwrite(keys, offset, new))
+    }
+
+    fn overwrite(&mut self, keys: &mut View<'a, 'log>, offset: usize, new: &[u8]) -> Outcome {
         let len = self.len().max(offset + new.len());
         check_length(keys, len)?;
         self.exists = true;
@@ -374,12 +386,12 @@ fn cut_into_chunks<'a, 'log>(
     };
     keys.charge(bytes.len())?;
     let mut chunks = Collection::blank(key, Type::Chunks, expires_at_ms);
-    chunks.replace_all(
-        keys,
-        bytes.chunks(layout.chunk_bytes).map(stored_chunk).collect(),
-    )?;
-    chunks.set_metadata(keys, &layout.encode());
-    Ok(Form::Chunked(chunks, layout))
+    tell(keys, key, |it| it.string(bytes, expires_at_ms)).by(keys, |keys| {
+        let items = bytes.chunks(layout.chunk_bytes).map(stored_chunk);
+        chunks.replace_all(keys, items.collect())?;
+        chunks.set_metadata(keys, &layout.encode());
+        Ok(Form::Chunked(chunks, layout))
+    })
 }
 
 fn stored_chunk(mut bytes: &[u8]) -> Item<'_> {

@@ -4,12 +4,15 @@
 //! must wait for, and collects the writes, which become one record or are dropped together.
 
 mod ending;
+pub mod moving;
+pub mod notes;
 
-pub use crate::summary::{Effects, Summary};
+pub use crate::summary::{Effects, Logged, Summary};
 
 use crate::borrowed::{Borrowed, FIRST_NEW_ALIAS};
+use crate::changes;
 use crate::collection::Hash;
-use crate::loan::{Copies, Loan};
+use crate::loan::{Copies, Loan, copy_ties};
 use crate::outcome::{Cause, LOST, Outcome, Stop, TOO_MUCH, TOO_SLOW, TORN};
 use crate::read_ahead::Hint;
 use crate::reader::{self, Reader};
@@ -26,6 +29,7 @@ use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::losses::Losses;
 use scatterback_protocol::steady::Calendar;
 use scatterback_protocol::{AssignmentId, FeatureLevel, Seq, Slot};
+use scatterback_spec::events::{DELETED, EXPIRED, FIELDS_EXPIRED};
 use scatterback_workers as workers;
 use siphasher::sip::SipHasher13;
 use std::cell::Cell;
@@ -75,8 +79,12 @@ fn key_work(key: &[u8]) -> usize {
 
 /// What is written lives for `'a`, and what is read only for `'log`, since appending may move it.
 pub struct View<'a: 'log, 'log> {
-    /// The time in milliseconds by which the whole request judges expiry.
+    /// The time of the whole request, in milliseconds.
     wall_ms: u64,
+    /// The time by which it judges expiry. That is the same, or a little earlier.
+    pub expiry_ms: u64,
+    /// The latest time that it has taken for past.
+    passed_ms: Cell<u64>,
     has_used_time: Cell<bool>,
     /// How often it has been given a write.
     puts: usize,
@@ -110,12 +118,14 @@ pub struct View<'a: 'log, 'log> {
     /// For the present command.
     page_waits_left: u8,
     arena: &'a Bump,
-    effects: Effects<'a>,
+    /// The feed of changes is on.
+    pub(crate) is_fed: bool,
+    pub(crate) effects: Effects<'a>,
     /// Where each key is in `effects.writes`, once they are more than [`UNINDEXED_WRITES`].
     positions: HashTable<usize>,
     /// The ties of the values that it has read, which pass to what it writes in their place.
     /// The arena frees them, and a destructor would prolong the borrow of the log.
-    inherited: ManuallyDrop<ArenaVec<'log, Inherited<'log>>>,
+    inherited: ManuallyDrop<ArenaVec<'a, Inherited<'a>>>,
     /// Whether the entry that was last looked up has [`Ties::Broken`].
     has_met_torn: bool,
     /// See [`crate::string::using_only`].
@@ -154,6 +164,7 @@ pub struct Value<'v> {
 impl<'a, 'log> View<'a, 'log> {
     /// `final_above` is given while the slot is being replayed: no entry that is still to come has
     /// a higher number. `seed` must be unknown to clients. Writes are kept in `arena`.
+    #[inline(always)]
     pub fn new(
         log: &'log Log,
         slot: Slot,
@@ -191,6 +202,7 @@ impl<'a, 'log> View<'a, 'log> {
         (it.may_tie, it.may_chunk, it.deadline) = (home.may_tie, home.may_chunk, home.deadline);
         (it.work_max, it.bytes_max, it.level) = (home.work_max, home.bytes_max, home.level);
         it.calendar = home.calendar;
+        notes::open(&mut it, notes::classes(home));
         it
     }
 
@@ -226,7 +238,7 @@ impl<'a, 'log> View<'a, 'log> {
         Ok(false)
     }
 
-    #[inline]
+    #[inline(always)]
     fn of(
         source: Source<'a, 'log>,
         slot: Slot,
@@ -238,9 +250,16 @@ impl<'a, 'log> View<'a, 'log> {
         View {
             slot,
             wall_ms,
+            expiry_ms: wall_ms,
+            passed_ms: Cell::new(0),
             has_used_time: Cell::new(false),
             puts: 0,
             seed,
+            is_fed: match &source {
+                Source::Log(log) => log.feed().is_on(),
+                Source::Loan(it) => it.0.is_fed,
+                Source::Borrowed(it) => it.0.is_fed,
+            },
             source,
             work_max: REQUEST_WORK_MAX,
             bytes_max: SHORT_BYTES_MAX,
@@ -309,6 +328,8 @@ impl<'a, 'log> View<'a, 'log> {
         let value = self.get_even_if_torn(key)?;
         if let Some(value) = value.filter(|it| self.has_met_torn && it.kind != Kind::Lost) {
             self.removing(|keys| keys.put_copy(key, value, value.expires_at_ms));
+            // The readers' copies of the slot lack it.
+            changes::teller(self, key).give_up();
         }
         Ok(())
     }
@@ -362,12 +383,15 @@ impl<'a, 'log> View<'a, 'log> {
             // The next owner's clock may be slower, so the key is gone only once the log says so.
             if !Mutant::ExpiryWithoutWrite.is_on() {
                 Mark::ExpiredOnAccess.hit();
-                match self.is_past(value.expires_at_ms) {
-                    true => self.effects.expired += 1,
-                    false => self.count_expired_fields(Hash::unexpired_deadlines(value)),
-                }
+                let events = if self.is_past(value.expires_at_ms) {
+                    self.effects.expired += 1;
+                    &[EXPIRED][..usize::from(value.kind.is_key())]
+                } else {
+                    self.count_expired_fields(Hash::unexpired_deadlines(value));
+                    &[FIELDS_EXPIRED, DELETED]
+                };
                 let earlier = self.only_expiries();
-                self.delete(key);
+                notes::finding(self, (events, key), |keys| keys.delete(key));
                 self.effects.only_expiries = earlier.and(earlier.max(expires_at_ms));
             }
             self.effects.misses += 1;
@@ -519,6 +543,12 @@ impl<'a, 'log> View<'a, 'log> {
             ties: Ties::None,
             dates: Default::default(),
         };
+        if self.is_fed {
+            changes::note(self, &write);
+        }
+        if self.effects.notebook.is_some() {
+            notes::note_write(self, &write);
+        }
         self.puts += 1;
         self.effects.work += key_work(key);
         self.effects.only_expiries = None;
@@ -554,11 +584,12 @@ impl<'a, 'log> View<'a, 'log> {
         Ok(())
     }
 
-    /// Writes a value that was read, perhaps under another key or with another expiry.
+    /// Writes a value that was read, with another expiry. Under another key, the caller tells the feed.
     pub fn put_copy(&mut self, key: &'a [u8], value: Value, expires_at_ms: Option<u64>) {
         self.effects.expired += u32::from(self.is_past(expires_at_ms));
         let bytes = self.keep(value.bytes);
-        self.put(key, value.kind, expires_at_ms, bytes);
+        let told = changes::tell(self, key, |it| it.deadline(expires_at_ms));
+        told.by(self, |it| it.put(key, value.kind, expires_at_ms, bytes));
     }
 
     /// Writes a tombstone, whether the key exists or not.
@@ -656,7 +687,7 @@ impl<'a, 'log> View<'a, 'log> {
     /// Refuses the request if it has had its processor time, and then so does every later charge.
     pub fn check_deadline(&mut self) -> Outcome {
         if !matches!(self.source, Source::Log(_)) {
-            workers::note_bytes(self.arena.allocated_bytes() - self.arena.chunk_capacity());
+            workers::note_bytes(self.arena_bytes());
         }
         if self.deadline.has_passed() {
             self.unchecked_work = UNCHECKED_WORK;
@@ -730,9 +761,9 @@ impl<'a, 'log> View<'a, 'log> {
 
     /// Whether a key with this time of expiry has expired.
     pub fn is_past(&self, expires_at_ms: Option<u64>) -> bool {
-        let is_past = expires_at_ms.is_some_and(|at| self.calendar.end_ms(at) <= self.wall_ms);
-        self.has_used_time.update(|it| it || is_past);
-        is_past
+        let end_ms = expires_at_ms.map(|at| self.calendar.end_ms(at));
+        let passed_ms = end_ms.filter(|&it| it <= self.expiry_ms);
+        passed_ms.inspect(|&it| self.take_for_past(it)).is_some()
     }
 
     /// The deadline for a date that the client has named.
@@ -740,7 +771,7 @@ impl<'a, 'log> View<'a, 'log> {
         self.calendar.deadline_at(date_ms, self.wall_ms, self.level)
     }
 
-    /// The time by which keys expire, in milliseconds.
+    /// The time from which lifetimes count, in milliseconds.
     pub fn now_ms(&self) -> u64 {
         self.has_used_time.set(true);
         self.wall_ms
@@ -836,7 +867,7 @@ impl<'a, 'log> View<'a, 'log> {
             ties => self.inherited.push(Inherited {
                 by: key,
                 from: key,
-                ties,
+                ties: copy_ties(ties, self.arena),
             }),
         }
     }

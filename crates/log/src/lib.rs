@@ -28,6 +28,7 @@
 //! | `cleaner` | compaction of memory, merging on disk, and the choice of victims |
 //! | `sweeper` | finding expired keys, and dropping tombstones |
 //! | `observers` | snapshots of a slot, orphaned collections, and the indexes of receipts, commits and scars |
+//! | `feed` | the changes that readers follow |
 //! | `locks` | the keys that are lent to requests across slots |
 //! | `reservations` | the keys that long requests are using |
 //! | `turn` | the time limit on one step of background work |
@@ -39,6 +40,7 @@ mod cut;
 mod disk_bound;
 mod disk_log;
 mod far_ties;
+pub mod feed;
 #[cfg(test)]
 mod fixture;
 mod locks;
@@ -58,7 +60,8 @@ pub use disk_log::{Revision, RevisionId, SideBuffer};
 pub use far_ties::FarTies;
 pub use locks::{Grip, Locks};
 pub use log::{
-    Config, Gap, Log, Outdated, Prefix, RunningCommit, Surveys, dates, drop_unsaved, image,
+    Config, Gap, Log, Outdated, Prefix, RunningCommit, Surveys, dates, drop_unsaved, expiries,
+    image, quotas,
 };
 pub use memory::{AppendError, Usage};
 pub use observers::{
@@ -69,8 +72,10 @@ pub use remains::Remains;
 pub use replay::{ReplayError, ReplayNeeds, Unsettled};
 pub use reservations::{Denial, Rank, Reservations};
 pub use scatterback_format::entry::{
-    Date, Dates, Encoded, Entry, KEY_BYTES_MAX, Kind, Ties, Write, entries, whole_records,
+    Date, Dates, Encoded, Entry, EntryDates, KEY_BYTES_MAX, Kind, Ties, Write, entries,
+    whole_records,
 };
+pub use scatterback_format::field_dates;
 pub use scatterback_format::fields::{FieldTimes, LaneTimes};
 pub use scatterback_format::intent::{Intent, WriteList};
 pub use scatterback_format::varint::Varint;

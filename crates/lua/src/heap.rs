@@ -1,7 +1,7 @@
 //! All strings, tables and closures.
 //!
-//! There is no garbage collector. A script has a limit on what it allocates, and all that it
-//! has allocated is dropped when it ends. Only the libraries stay, and scripts cannot change them.
+//! Only a long script has its garbage collected. All that a script has allocated is dropped when it ends. Only the
+//! libraries stay, and scripts cannot change them.
 
 use crate::library::Native;
 use crate::meter::{ALLOCATION, Halt, Meter, STEP};
@@ -16,14 +16,16 @@ pub struct Heap {
     pub meter: Meter,
     /// The bytes of all strings.
     pub text: Vec<u8>,
-    tables: Vec<Table>,
+    pub tables: Vec<Table>,
+    /// Those among them that the collector has emptied.
+    pub free_tables: Vec<TableId>,
     pub functions: Vec<Function>,
     /// The variables that closures have captured.
     pub cells: Vec<Value>,
     /// For each closure, a run of positions in `cells`.
     pub captures: Vec<u32>,
     library_bytes: usize,
-    library_tables: usize,
+    pub library_tables: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -56,6 +58,7 @@ impl Heap {
         }
         cut(&mut self.text, self.library_bytes);
         cut(&mut self.tables, self.library_tables);
+        self.free_tables = Vec::new();
         cut(&mut self.functions, 0);
         cut(&mut self.cells, 0);
         cut(&mut self.captures, 0);
@@ -126,6 +129,9 @@ impl Heap {
     pub fn new_table(&mut self) -> Result<TableId, Halt> {
         self.meter.note(ALLOCATION / 4);
         self.meter.allocate(size_of::<Table>())?;
+        if let Some(free) = self.free_tables.pop() {
+            return Ok(free);
+        }
         self.tables.push(Table::default());
         Ok(TableId(self.tables.len() as u32 - 1))
     }

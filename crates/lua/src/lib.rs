@@ -13,11 +13,13 @@
 //! | `lexer`, `compiler`, `emitter`, `code` | from source text to instructions |
 //! | `vm`, `operators` | running them |
 //! | `value`, `table`, `heap`, `number` | what they work on |
+//! | `collector` | freeing what a long script no longer uses |
 //! | `library` | the functions that scripts may call |
 //! | `confinement` | the proof that a script uses only its declared keys |
 //! | `replies` | between Lua values and RESP |
 
 mod code;
+mod collector;
 mod compiler;
 mod confinement;
 mod emitter;
@@ -81,7 +83,7 @@ pub struct Invocation<'i> {
     pub seed: u64,
     /// Includes the work of the commands that it runs.
     pub work_max: usize,
-    /// For all that it ever allocates.
+    /// For all that it uses at one time, with the garbage that has yet to be collected.
     pub bytes_max: usize,
     pub deadline: Deadline,
 }
@@ -97,6 +99,9 @@ pub trait Server {
         is_used: bool,
         work: usize,
     ) -> Option<Answer<'_>>;
+
+    /// Takes a line for the log. Its level is from 0 for `LOG_DEBUG` to 3 for `LOG_WARNING`.
+    fn log(&mut self, _level: u8, _text: &[u8]) {}
 
     /// Whether the script's user may run a command. None if there is no such command.
     fn permits(&self, command: &[&[u8]]) -> Option<bool>;

@@ -36,8 +36,10 @@ pub struct Meter {
     deadline: Deadline,
     /// Up to this much work, neither limit needs a look.
     checked_work: usize,
-    /// Memory is not reused while a script runs, so this only falls.
+    bytes_max: usize,
     bytes_left: usize,
+    /// When fewer are left, it is time to collect the garbage.
+    collect_below: usize,
 }
 
 impl Meter {
@@ -46,16 +48,33 @@ impl Meter {
             work_max,
             deadline,
             checked_work: work_max.min(UNCHECKED_WORK),
+            bytes_max: MEMORY_BYTES_MAX,
             bytes_left: MEMORY_BYTES_MAX,
+            collect_below: 0,
             work: 0,
         }
     }
 
     pub fn with_memory(self, bytes: usize) -> Meter {
+        let bytes = bytes.min(HEAP_BYTES_MAX);
         Meter {
-            bytes_left: bytes.min(HEAP_BYTES_MAX),
+            bytes_max: bytes,
+            bytes_left: bytes,
+            collect_below: bytes.saturating_sub(MEMORY_BYTES_MAX),
             ..self
         }
+    }
+
+    #[inline]
+    pub fn is_collection_due(&self) -> bool {
+        self.bytes_left < self.collect_below
+    }
+
+    /// The next comes when the heap has grown by half, and by as much as a short script may have.
+    pub fn note_collection(&mut self, freed_bytes: usize) {
+        self.bytes_left = self.bytes_max.min(self.bytes_left + freed_bytes);
+        let growth = MEMORY_BYTES_MAX.max((self.bytes_max - self.bytes_left) / 2);
+        self.collect_below = self.bytes_left.saturating_sub(growth);
     }
 
     pub fn work(&self) -> usize {

@@ -147,6 +147,21 @@ impl Table {
         &mut self.array[..self.length]
     }
 
+    /// Its items, keys and values, for the collector. The key of a deleted entry is among them.
+    pub fn each_value(&mut self, visit: impl FnMut(&mut Value)) {
+        let entries = self
+            .entries
+            .iter_mut()
+            .flat_map(|it| [&mut it.key, &mut it.value]);
+        self.array.iter_mut().chain(entries).for_each(visit);
+    }
+
+    /// What has been allocated for those.
+    pub fn paid_bytes(&self) -> usize {
+        let paid = |count: usize, bytes| if count > 0 { (count + 2) * bytes } else { 0 };
+        paid(self.array.len(), ITEM_BYTES) + paid(self.entries.len(), ENTRY_BYTES)
+    }
+
     fn adjust_length(&mut self, meter: &mut Meter) {
         let before = self.length;
         while self.array.get(self.length).is_some_and(|it| !it.is_nil()) {

@@ -4,6 +4,7 @@
 //! enters [`Vm::execute`] again, and the depth of those calls is limited.
 
 use crate::code::{ALL, Capture, Chunk, NUMBER, Op, Prototype, Registers};
+use crate::collector::collect_if_due;
 use crate::heap::{Closure, Function, Heap};
 use crate::library::loading::Loading;
 use crate::library::{Args, Libraries, Settings};
@@ -43,6 +44,8 @@ pub struct Vm<'r> {
     /// The coroutine that is running, and the nesting at which it may yield.
     pub resumed: Option<(u32, usize)>,
     pub nesting: usize,
+    /// Up to this nesting, all values are on the stack, so that the collector finds them.
+    pub plain_nesting: usize,
     /// Each with the place in the heap's text where its strings begin.
     chunks: Vec<(Arc<Chunk>, u32)>,
 }
@@ -102,6 +105,7 @@ impl<'r> Vm<'r> {
             coroutines: Vec::new(),
             resumed: None,
             nesting: 0,
+            plain_nesting: 1,
             chunks: Vec::new(),
         }
     }
@@ -115,6 +119,18 @@ impl<'r> Vm<'r> {
             prototype: chunk.prototypes.len() as u32 - 1,
             captures: 0,
         }))?)
+    }
+
+    /// Where in the heap's text the strings of the last chunk end.
+    pub fn end_of_constants(&self) -> u32 {
+        (self.chunks.last()).map_or(0, |(chunk, origin)| origin + chunk.text.len() as u32)
+    }
+
+    /// The positions of the variables that a closure has captured.
+    pub fn cells_of(&self, closure: Closure) -> &[u32] {
+        let prototype =
+            &self.chunks[closure.chunk as usize].0.prototypes[closure.prototype as usize];
+        &self.heap.captures[closure.captures as usize..][..prototype.captures.len()]
     }
 
     /// Calls the function at this position of the stack with all that is above it, and leaves its
@@ -359,6 +375,7 @@ impl<'r> Vm<'r> {
                 Op::Number(number) => self.push(Value::Number(number)),
                 Op::Str(index) => self.push(constant(index)),
                 Op::NewTable => {
+                    collect_if_due(self)?;
                     let table = self.heap.new_table()?;
                     self.push(Value::Table(table));
                 }
@@ -419,7 +436,10 @@ impl<'r> Vm<'r> {
                 Op::Negate => self.unary(operators::negate)?,
                 Op::Length => self.unary(operators::length)?,
                 Op::Not => self.unary(|_, value| Ok(Value::Bool(!value.is_true())))?,
-                Op::Concat(first) => operators::concat(self, at(first))?,
+                Op::Concat(first) => {
+                    collect_if_due(self)?;
+                    operators::concat(self, at(first))?
+                }
                 Op::Equal(wanted) => {
                     let (b, a) = (self.pop(), self.pop());
                     let is_equal = operators::equal(self, a, b)?;
@@ -479,6 +499,7 @@ impl<'r> Vm<'r> {
                 }
 
                 Op::Call { function, wanted } => {
+                    collect_if_due(self)?;
                     if self.begin_call(at(function), wanted)? {
                         return Ok(());
                     }

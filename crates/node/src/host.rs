@@ -10,6 +10,7 @@ use scatterback_commands::{Access, Host, Writes};
 use scatterback_log::Log;
 use scatterback_master::{Master, Service};
 use scatterback_probes::{Mutant, Stopwatch};
+use scatterback_protocol::definitions::Definitions;
 use scatterback_protocol::halves::BackupOrder;
 use scatterback_protocol::map::{ClusterMap, Member};
 use scatterback_protocol::stamp::Watermark;
@@ -17,6 +18,7 @@ use scatterback_protocol::steady::Calendar;
 use scatterback_protocol::takeover::{Fetch, FetchId};
 use scatterback_protocol::{Addr, COPIES, DISKS_FULL, Slot, SteadyClock, Time, Timing};
 use scatterback_workers::Lendable;
+use std::sync::Arc;
 use std::time::Duration;
 
 pub struct NodeHost<'a> {
@@ -73,6 +75,10 @@ impl Host for NodeHost<'_> {
             .as_ref()
             .is_some_and(|master| master.has_lease(self.now))
             .then_some(self.map)
+    }
+
+    fn definitions(&self) -> Option<&Arc<Definitions>> {
+        (self.map.version > 0).then_some(&self.map.definitions)
     }
 
     fn myself(&self) -> Option<&Member> {

@@ -43,6 +43,7 @@ fn permit(
         calendar: map.calendar,
         level: map.feature_level,
         map_version: map.version,
+        revision: map.definitions.revision,
         witnesses,
         clocks: [a?, b?, c?],
         // An older juror may send its answer to another thread that has asked it.

@@ -59,6 +59,7 @@ pub struct Sources<'a> {
     pub is_walked: bool,
     pub visits: u64,
     pub is_captured: bool,
+    pub is_crowded: bool,
     pub is_out_of_memory: bool,
 }
 
@@ -103,6 +104,7 @@ impl Sources<'_> {
             is_walked: self.is_walked,
             visits: Some(self.visits),
             is_captured: self.is_captured,
+            is_crowded: self.is_crowded,
             is_out_of_memory: self.is_out_of_memory,
             ..own
         }

@@ -10,6 +10,7 @@ use crate::connections::{Connections, Visible};
 use crate::ended;
 use crate::latency::Latencies;
 use crate::line::Lane;
+use crate::logins;
 use crate::output::Output;
 use crate::retries::Overtaken;
 use crate::scheduler::Scheduler;
@@ -20,14 +21,16 @@ use scatterback_commands::Host;
 use scatterback_commands::User;
 use scatterback_commands::announcing;
 use scatterback_commands::blocking;
+use scatterback_commands::culprits;
+use scatterback_commands::definitions::Messenger;
 use scatterback_commands::families::client::{self, Action, Inquiry};
-use scatterback_commands::families::functions::Messenger;
 use scatterback_commands::jobs;
 use scatterback_commands::next_map::MapWaiters;
 use scatterback_commands::session::{Origin, Session, Stage};
 use scatterback_commands::shared::{Census, Config, Shared};
 use scatterback_commands::sweeper::{self, Sweeper};
-use scatterback_commands::trades;
+use scatterback_commands::{events, trades};
+use scatterback_keyspace::outcome::Cause;
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::door::{Read, Sighting, Visitor};
 use scatterback_protocol::machine::{ClientId, ClientPort};
@@ -36,6 +39,7 @@ use scatterback_protocol::trade::TradeMessage;
 use scatterback_protocol::{Addr, Clock, Seq, Slot, Time};
 use scatterback_pubsub::Publisher;
 use scatterback_resp::parser::Parser;
+use scatterback_spec::BLOCKED_NOTICE;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -141,8 +145,13 @@ impl Clients {
     pub fn serve(&mut self, clock: Clock, host: &mut impl Host) -> Time {
         (self.now, self.has_news) = (clock.now, false);
         self.shared.census.started_at.get_or_insert(clock.now);
+        events::collect_expired(host.log(), &mut self.shared);
         self.shared.follow_map(host.map());
-        self.shared.follow_clocks(clock.now, host);
+        if self.shared.users.follow(host.definitions()) {
+            self.renew_logins();
+        }
+        self.shared.follow_clocks(clock, host);
+        scatterback_commands::families::feed::tick(clock, host);
         (self.shared.walks).follow(host, self.shared.census.connections_ever, clock.now);
         ended::forget(&mut self.shared, &self.connections, SERVE_WORK);
         self.shared.snapshots.hold.poll(clock.now, host.log());
@@ -198,12 +207,19 @@ impl Clients {
         wake = wake.min(self.wake_behind_departed(clock.now));
         wake = wake.min(self.map_waiters.wake_at());
         wake = wake.min(self.shared.snapshots.hold.due());
-        wake = wake.min(self.shared.waiters.next_due());
+        while let Some(client) = self.shared.waiters.next_notice(clock.now, host) {
+            self.update(client, |it| it.output.reply.bytes.extend(BLOCKED_NOTICE));
+        }
+        wake = wake.min(self.shared.waiters.next_due(clock.now));
         wake = wake.min(self.sweeper.next_turn(host.log()).max(clock.now));
+        if events::spread(clock.now, host, &mut self.shared) | self.call_back_copies(host) {
+            wake = clock.now;
+        }
         self.deliver_messages();
         self.ring_bells();
         (self.lending).end_turn(clock, &mut self.shared, &mut self.latencies, host);
         let log = host.log();
+        culprits::poll(clock.now, log, &mut self.shared);
         self.latencies.end_turn(clock.now, |seq| log.is_saved(seq));
         if self.arena.allocated_bytes() > ARENA_SPARE_BYTES {
             self.arena = Bump::new();
@@ -237,15 +253,25 @@ impl Clients {
         &mut self.lending
     }
 
-    /// It speaks for the requests that change the cluster's functions.
-    pub fn functions(&mut self) -> &mut Messenger {
-        &mut self.shared.functions
+    /// It speaks for the requests that change the cluster's definitions.
+    pub fn definitions(&mut self) -> &mut Messenger {
+        &mut self.shared.definitions
     }
 
     /// Takes in what another master says about a request across slots.
     pub fn hear_of_trades(&mut self, messages: Vec<TradeMessage>, now: Time) {
         self.has_news = true;
         self.shared.trades.hear(messages, now);
+    }
+
+    /// Lets it look for hot and large keys although it has nothing to serve.
+    pub fn survey(&mut self, now: Time, log: &scatterback_log::Log) {
+        culprits::poll(now, log, &mut self.shared);
+    }
+
+    /// What that has found, if it is news.
+    pub fn take_culprits(&self) -> Option<Box<scatterback_protocol::culprits::Culprits>> {
+        self.shared.survey.news.take()
     }
 
     /// How long the answered requests took, by command.
@@ -318,6 +344,7 @@ impl Clients {
             connection.is_in_doubt() || connection.session.fence.is_some() || has_missed
         });
         self.shared.pubsub.abandon_log();
+        self.shared.notifier.abandon_log();
         self.forget_unsaved();
     }
 
@@ -412,6 +439,7 @@ impl Clients {
         });
         for &client in selected.iter().filter(|_| inquiry.action != Action::List) {
             match inquiry.action {
+                Action::Redirect => self.redirect([asker, client], inquiry, host),
                 Action::Unblock { with_error } => {
                     self.update(client, |it| {
                         blocking::interrupt(&mut it.session, with_error)
@@ -439,6 +467,28 @@ impl Clients {
                 .iter()
                 .any(|user| user.name.as_bytes() == session.user())
         });
+        self.renew_logins();
+    }
+
+    /// No request may run between a change of the users and this (rule: revocations-hold).
+    #[cold]
+    fn renew_logins(&mut self) {
+        for client in self.connections.ids() {
+            let Some(connection) = self.connections.get_mut(client) else {
+                continue;
+            };
+            let before = Visible::of(connection);
+            let next = logins::renew(connection, &mut self.shared);
+            self.note_change(client, before);
+            match next {
+                logins::Next::GoOn => {}
+                logins::Next::RunAgain => {
+                    self.scheduler.end_hold(client);
+                    self.schedule(client)
+                }
+                logins::Next::Close => self.abort(client),
+            }
+        }
     }
 
     /// Closes the connections that had not authenticated at the last call either. Otherwise
@@ -587,10 +637,12 @@ impl Clients {
             self.schedule(client);
         }
         self.note_change(client, before);
-        let inquiry = self
-            .connections
-            .get_mut(client)
-            .and_then(|it| it.session.inquiry.take());
+        let inquiry = self.connections.get_mut(client).and_then(|it| {
+            if held != Some(Cause::Unconfirmed) {
+                it.session.freshness.end_turn();
+            }
+            it.session.inquiry.take()
+        });
         if let Some(inquiry) = inquiry {
             work += self.answer_inquiry(client, &inquiry, host);
             work += usize::from(self.shared.timer.end_request()) * SERVE_WORK;

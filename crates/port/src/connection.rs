@@ -9,25 +9,25 @@ use crate::retries::{Draft, Overtaken, Print, Retries};
 use crate::scouting::without_once;
 use bumpalo::Bump;
 use scatterback_commands::arguments::Args;
+use scatterback_commands::definitions::Pending;
 use scatterback_commands::families::auth::{
     UNAUTHENTICATED_BYTES_MAX, UNAUTHENTICATED_REQUESTS_MAX,
 };
-use scatterback_commands::families::functions::Pending;
 use scatterback_commands::families::slowlog;
 use scatterback_commands::families::transactions::{self, Transaction};
 use scatterback_commands::lookahead::{self, DRY_RUN_WORK};
 use scatterback_commands::request::{self, Request, Standing, Tally};
 use scatterback_commands::session::{Front, Session, Stage, refusals::Refusals};
 use scatterback_commands::shared::Shared;
-use scatterback_commands::{Access, Command, Conditions, Host};
+use scatterback_commands::{Access, Command, Conditions, Host, culprits};
 use scatterback_keyspace::outcome::{Cause, Outcome, Stop, refused};
 use scatterback_keyspace::read_ahead::read_ahead;
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::door::{FULL_BYTES, Prospect, Read, Search, Sighting, Socket};
 use scatterback_protocol::stamp::GRACE;
 use scatterback_protocol::takeover::Fetch;
-use scatterback_protocol::{Clock, Slot, Time};
-use scatterback_resp::parser::{Parsed, Parser};
+use scatterback_protocol::{ALONE, Clock, Slot, Time};
+use scatterback_resp::parser::{Parsed, Parser, REQUEST_TOO_LARGE};
 
 const NOT_JOINED: &str = "TRYAGAIN this node has not joined the cluster; after a power cut, an operator must run `scatterback confirm-disks`";
 const GUESSING: &str = "ERR too many wrong passwords have come from this address: wait for the reply to a login before ending the input";
@@ -140,10 +140,7 @@ impl Connection {
                 if self.input.front_is_watch() {
                     self.session.watched.note_invalid();
                 }
-                (
-                    Err(refused("ERR the request is too large")),
-                    Tally::default(),
-                )
+                (Err(refused(REQUEST_TOO_LARGE)), Tally::default())
             }
             Err(malformed) => {
                 self.output
@@ -357,18 +354,33 @@ impl Connection {
             context.latencies.note(command, since, gate);
         }
         if work >= slowlog::WORK_TIMED_MIN || self.session.front.began.is_some() {
-            let args = self.input.args(context.arena);
-            let began = self.session.front.began.take();
-            context
-                .shared
-                .slowlog
-                .consider(args, &self.session, began, context.clock);
+            self.note_heavy(tally, context);
         }
         if self.draft.is_some() || self.session.transaction.is_some() && !self.session.no_hold {
             self.extend_draft(context);
         }
         (self.session.requests, self.session.front) = (self.session.requests + 1, Front::default());
         self.input.pop()
+    }
+
+    /// The front request has done much, or has taken several turns.
+    #[cold]
+    fn note_heavy(&mut self, tally: Tally, context: &mut Context) {
+        let (args, began) = (self.input.args(context.arena), self.session.front.began);
+        // It will come again, and be timed then.
+        if self
+            .output
+            .reply
+            .written()
+            .get(1..)
+            .is_some_and(|it| it.starts_with(ALONE.as_bytes()))
+        {
+            return;
+        }
+        (context.shared.slowlog).consider(args, &self.session, began, context.clock);
+        if tally.command.is_some_and(|it| it.writes) {
+            culprits::note(args, None, context.shared);
+        }
     }
 
     /// The front request belongs to a transaction, and may have ended it.
@@ -397,6 +409,11 @@ impl Connection {
         }
         if let [b'-', error @ ..] = reply {
             stats.count_error(error);
+        }
+        if work.is_some()
+            && let Some(weight) = stats.hot_keys.countdown.tick()
+        {
+            culprits::note(self.input.args(context.arena), Some(weight), context.shared);
         }
         context.shared.census.requests += 1;
         self.session.last_request = (context.clock.now, command);
@@ -577,6 +594,7 @@ impl Connection {
                 stamp,
                 sent_by: None,
                 is_forwarded: false,
+                is_judged: false,
                 is_hasty: self.door.is_hasty(),
                 number,
                 refusals: self.refusals.as_deref(),

@@ -100,7 +100,7 @@ impl Input {
 
     /// Whether the front request is known to be longer than this.
     pub fn front_exceeds(&self, bytes: usize) -> bool {
-        self.parser.is_oversized() || self.parser.extent() > bytes
+        self.parser.exceeds(bytes)
     }
 
     /// Whether the front request, which is oversized, is a `WATCH`.

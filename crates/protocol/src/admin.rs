@@ -146,6 +146,8 @@ pub struct Status {
     pub pulse: PulseStatus,
     #[cbor(n(43), default)]
     pub dead_logs: DeadLogs,
+    #[cbor(n(50), default)]
+    pub culprits: Box<crate::culprits::Culprits>,
 }
 
 /// The copies of the dead logs that some slot still needs. No master's [`Figures`] count them.

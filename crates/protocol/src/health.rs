@@ -114,6 +114,9 @@ pub struct Health {
     /// From feature level 9 on.
     #[n(71)]
     pub clocks: Option<crate::steady::Clocks>,
+    /// It shares its core with many others, and may wait long for it. Its pulse only answers checks.
+    #[cbor(n(90), default)]
+    pub is_crowded: bool,
 }
 
 impl Health {

@@ -57,13 +57,15 @@ impl FeatureLevel {
     pub const SHORT_PATHS: FeatureLevel = FeatureLevel(10);
     /// What carries a heavy load, and whatever else a build of level 10 cannot read.
     pub const HEAVY_LOADS: FeatureLevel = FeatureLevel(11);
+    /// What applications and operators build on, and whatever else a build of level 11 cannot read.
+    pub const BACKENDS: FeatureLevel = FeatureLevel(12);
 }
 
 impl FeatureLevels {
     /// `lowest` is the highest level of [`OLDEST_PEER`].
     pub const OF_THIS_BUILD: FeatureLevels = FeatureLevels {
         lowest: FeatureLevel::RELEASE_0_5,
-        highest: FeatureLevel::HEAVY_LOADS,
+        highest: FeatureLevel::BACKENDS,
     };
 
     /// The levels of a process of this build that acts like an older one.

@@ -6,7 +6,7 @@ pub mod provenance;
 pub mod site;
 pub mod spelling;
 
-use crate::functions::{Functions, Receipt};
+use crate::definitions::{Definitions, Receipt};
 use crate::losses::{Losses, Wound};
 use crate::steady::{Calendar, Era};
 use crate::{Addr, AssignmentId, FeatureLevel, FeatureLevels, LogId, NodeId, Slot, SlotRange};
@@ -32,7 +32,7 @@ pub struct ClusterMap {
     /// restarted not to believe them (rule: steps-need-a-word).
     pub clock_step_ms: Option<u64>,
     pub losses: Losses,
-    pub functions: Arc<Functions>,
+    pub definitions: Arc<Definitions>,
     /// By first slot. Empty until the cluster has formed; from then on every slot is in exactly
     /// one.
     assignments: BTreeMap<Slot, Assignment>,
@@ -284,10 +284,10 @@ pub enum MapChange {
     Wound(#[n(0)] u32, #[n(1)] Wound),
     /// It needs feature level 7.
     #[n(6)]
-    Functions(#[n(0)] Functions),
-    /// A revision that leaves the libraries as they are. It needs feature level 8.
+    Definitions(#[n(0)] Definitions),
+    /// A revision that leaves the definitions as they are. It needs feature level 8.
     #[n(12)]
-    FunctionsKept(#[n(0)] Receipt),
+    DefinitionsKept(#[n(0)] Receipt),
     /// It needs [`FeatureLevel::RELEASE_0_5`].
     #[n(20)]
     ClockStep(#[n(0)] Option<u64>),
@@ -370,8 +370,10 @@ impl ClusterMap {
                 self.losses.latest_ms = self.losses.latest_ms.max(at_ms);
             }
             MapChange::Wound(after, wound) => self.losses.add_wound(after, wound),
-            MapChange::Functions(functions) => self.functions = functions.into(),
-            MapChange::FunctionsKept(receipt) => Arc::make_mut(&mut self.functions).record(receipt),
+            MapChange::Definitions(all) => self.definitions = all.into(),
+            MapChange::DefinitionsKept(receipt) => {
+                Arc::make_mut(&mut self.definitions).record(receipt)
+            }
             MapChange::Member(member) => drop(self.members.insert(member.id, member)),
             MapChange::Assignment(assignment) => self.assign(assignment),
             MapChange::ExpiryWatermark { wall_ms } => self.expiry_watermark_ms = wall_ms,
@@ -400,8 +402,8 @@ impl ClusterMap {
                 ((0..).zip(self.losses.wounds())).map(|(at, it)| MapChange::Wound(at, it.clone())),
             )
             .chain(
-                (self.functions.revision > 0)
-                    .then(|| MapChange::Functions((*self.functions).clone())),
+                (self.definitions.revision > 0)
+                    .then(|| MapChange::Definitions((*self.definitions).clone())),
             )
             .chain(self.era.map(MapChange::Era))
             .chain(self.era.map(|_| MapChange::Calendar(self.calendar)))

@@ -16,10 +16,10 @@ pub use to_coordinator::{CounterDoubt, ToCoordinator};
 
 use crate::admin::AdminReply;
 use crate::clocks::Postmark;
+use crate::definitions::DefinitionsMessage;
 use crate::detour::Detour;
 use crate::disk::DiskClass;
 use crate::fence::{Fence, InquiryId};
-use crate::functions::FunctionsMessage;
 use crate::lease::Confirm;
 use crate::pubsub::PubSubMessage;
 use crate::pulse::PulseMessage;
@@ -230,7 +230,7 @@ pub enum ToNode {
     #[n(46)]
     Trade(#[n(0)] Vec<TradeMessage>),
     #[n(70)]
-    Functions(#[n(0)] FunctionsMessage),
+    Definitions(#[n(0)] DefinitionsMessage),
     /// These two are from feature level 9 on.
     #[n(71)]
     AskSteadyTime(#[n(0)] steady::Question),

@@ -115,6 +115,7 @@ pub struct Digest {
     pub slots: Vec<(Slot, Size)>,
     /// The log's numbers have passed this, although no entry may show it
     /// (rule: no-torn-transactions). It is set from feature level 4 on.
+    /// While the feed is on, it is the log's last number (rule: positions-are-outranked).
     #[n(2)]
     pub era_start: Option<Seq>,
     /// The side segments that had yet to join the log, in order. This and the next are set from feature

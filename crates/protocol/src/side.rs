@@ -42,6 +42,8 @@ pub struct Permit {
     pub calendar: Calendar,
     pub level: FeatureLevel,
     pub map_version: u64,
+    /// That of the definitions.
+    pub revision: u64,
     /// The backups of a head that counts, in the order of their incarnations.
     pub witnesses: [BackupId; COPIES],
     /// The least and the most that each one's clock showed in that turn.
@@ -82,6 +84,10 @@ pub struct Terms {
     pub resp3: bool,
     /// With any other map, its next reply may have to tell it of a failover.
     pub map_version: Option<u64>,
+    /// With other definitions, its user may have other rights (rule: revocations-hold).
+    pub revision: u64,
+    /// Its user's position among those that have rules.
+    pub user: Option<u32>,
 }
 
 /// What a side port has answered, for the node's figures.
@@ -89,6 +95,8 @@ pub struct Terms {
 pub struct Answered {
     pub runs: Vec<Run>,
     pub slots: Vec<(Slot, u32)>,
+    /// Some keys, each with the number of requests that it stands for.
+    pub samples: Vec<(Box<[u8]>, u64)>,
     /// Some connections, each with the number of its last command.
     pub active: Vec<(ClientId, usize)>,
     pub hits: u64,

@@ -110,6 +110,9 @@ pub enum TradeStep {
         /// How long ago one of the keys may last have been written, if that is within [`Borrow::looks_back_ns`].
         #[n(20)]
         written_ago_ns: Option<u64>,
+        /// While the feed is on: no change of those keys has a later time (rule: trades-have-one-time).
+        #[n(4)]
+        clock_ms: Option<u64>,
     },
     #[n(2)]
     Prepare(#[n(0)] Prepare),
@@ -217,6 +220,9 @@ pub struct Prepare {
     /// For a convoy, these take the place of `named`, in the order in which they count. It needs feature level 11.
     #[n(10)]
     pub riders: Option<Vec<Rider>>,
+    /// With the last of the writes: what the participant is to publish if they count.
+    #[n(11)]
+    pub events: Option<crate::events::Events>,
 }
 
 /// What one request of a convoy has named in a slot. The fields are as in [`Prepare`].
@@ -307,9 +313,16 @@ impl TradeMessage {
         64 + match &self.step {
             TradeStep::Borrow(Borrow { keys: bytes, .. })
             | TradeStep::Lent { entries: bytes, .. } => bytes.len(),
-            TradeStep::Prepare(Prepare { writes, riders, .. }) => {
+            TradeStep::Prepare(Prepare {
+                writes,
+                riders,
+                events,
+                ..
+            }) => {
                 let of = |it: &Rider| 96 + it.named.len() + 18 * it.fields.len();
-                writes.len() + riders.iter().flatten().map(of).sum::<usize>()
+                writes.len()
+                    + events.as_ref().map_or(0, |it| it.bytes())
+                    + riders.iter().flatten().map(of).sum::<usize>()
             }
             _ => 0,
         }

@@ -7,7 +7,8 @@
 //! disconnected for those. Once they and their copies on the links take half of the limit, the clients that hold more
 //! than a small share wait. All shares together are the other half.
 
-use crate::ending::Ending;
+use crate::ending::{Ending, Unblocking};
+use crate::latency::{Answered, Begun};
 use crate::seats::Guest;
 use crate::threads::Common;
 use scatterback_client::Error;
@@ -37,6 +38,7 @@ pub struct Clients {
     is_relief_awaited: Cell<bool>,
     by_id: RefCell<BTreeMap<u64, Weak<Client>>>,
     has_newcomer: Notify,
+    answered: Answered,
 }
 
 /// What all threads' clients hold.
@@ -68,9 +70,18 @@ pub struct Client {
     pub connected_at: Instant,
     pub name: RefCell<Vec<u8>>,
     pub user: RefCell<String>,
+    pub library: RefCell<[Box<[u8]>; 2]>,
+    /// These three are only for `CLIENT LIST`.
+    pub resp3: Cell<bool>,
+    pub subscriptions: Cell<[usize; 3]>,
+    pub queued: Cell<Option<usize>>,
     /// How many commands it has sent.
     pub commands: Cell<u64>,
     pub last_command: Cell<Option<(&'static Entry, Instant)>>,
+    /// That has no place among the replies yet.
+    is_last_unplaced: Cell<bool>,
+    pub unblocking: Unblocking,
+    pub form: Cell<crate::commands::tracking::Form>,
     pub ending: Ending,
     /// It is to close at once.
     pub killed: Latch,
@@ -107,6 +118,7 @@ impl Clients {
             is_relief_awaited: Cell::new(false),
             by_id: RefCell::default(),
             has_newcomer: Notify::new(),
+            answered: Answered::new(common.clone(), thread),
             common,
             thread,
         })
@@ -122,6 +134,13 @@ impl Clients {
             user: RefCell::default(),
             commands: Cell::new(0),
             last_command: Cell::new(None),
+            library: RefCell::default(),
+            resp3: Cell::default(),
+            subscriptions: Cell::default(),
+            queued: Cell::default(),
+            is_last_unplaced: Cell::default(),
+            unblocking: Unblocking::default(),
+            form: Cell::default(),
             ending: Ending::default(),
             killed: Latch::default(),
             is_dismissed: Latch::default(),
@@ -193,6 +212,7 @@ impl Clients {
 
     /// It is to be called every few milliseconds.
     pub fn compare_with_others(&self) {
+        self.answered.record();
         self.tell_others();
         self.relieve();
     }
@@ -265,6 +285,19 @@ impl Client {
     pub fn note_command(&self, entry: &'static Entry, arrived: Instant) {
         self.commands.update(|it| it + 1);
         self.last_command.set(Some((entry, arrived)));
+        self.is_last_unplaced.set(true);
+    }
+
+    /// The command whose reply is to have the next place, unless it was refused before it began.
+    #[inline]
+    pub fn take_unplaced(&self) -> Option<Begun> {
+        (self.last_command.get()).filter(|_| self.is_last_unplaced.take())
+    }
+
+    /// Its thread's.
+    #[inline]
+    pub fn answered(&self) -> &Answered {
+        &self.all.answered
     }
 
     /// The caller pins the request, which would otherwise take its room twice.

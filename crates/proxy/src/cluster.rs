@@ -1,5 +1,6 @@
 //! One thread's side toward the nodes: the map, and the links that all its clients share.
 
+use crate::accounts::Accounts;
 use crate::clients::Clients;
 use crate::commands::waiters::Waiters;
 use crate::gates::Gates;
@@ -11,10 +12,10 @@ use crate::map::{Map, Node};
 use crate::stats::Counters;
 use crate::threads::Common;
 use foldhash::HashMap;
+use scatterback_client::Command;
 use scatterback_client::routing::{
     Departures, Follower, Home, OVERDUE, SILENCE_MAX, Stream, Ticket, survey_seeds,
 };
-use scatterback_client::{Command, Login};
 use scatterback_protocol::{FeatureLevel, Time};
 use scatterback_resp::slot::{Slot, SlotRange};
 use std::cell::{Cell, RefCell};
@@ -44,10 +45,11 @@ pub struct Cluster {
     pub gates: Gates,
     pub order: Rc<Order>,
     pub waiters: Waiters,
+    /// When all reports of slow requests so far would have been made at their usual pace.
+    pub blaming_until: Cell<Instant>,
     pub kernel: Rc<dyn Kernel>,
     generation: Cell<i64>,
-    /// Those that a node has accepted, so there are as few as the cluster has users.
-    logins: RefCell<Vec<Login>>,
+    pub accounts: Accounts,
     map: RefCell<Arc<Map>>,
     maps: watch::Sender<Arc<Map>>,
     last_loss: Rc<Cell<i64>>,
@@ -108,7 +110,7 @@ pub struct Caller {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct UserId(u32);
+pub struct UserId(pub u32);
 
 /// A node answers each connection in order, so requests that wait for different things go apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -243,9 +245,10 @@ impl Cluster {
             hang_ups: HangUps::new(clients.clone(), kernel.clone()),
             order: Rc::new(Order::of(common.list.clone())),
             waiters: Waiters::default(),
+            blaming_until: Cell::new(common.started_at),
             gates: Gates::default(),
             generation: Cell::new(0),
-            logins: RefCell::default(),
+            accounts: Accounts::default(),
             map: RefCell::new(map.clone()),
             maps: watch::Sender::new(map),
             last_loss: Rc::default(),
@@ -393,15 +396,10 @@ impl Cluster {
         self.common.has_users()
     }
 
-    /// `login` must have been accepted by a node.
-    pub fn register(&self, login: Login) -> UserId {
-        let mut logins = self.logins.borrow_mut();
-        let is_same = |known: &Login| known.user == login.user && known.password == login.password;
-        let position = logins.iter().position(is_same).unwrap_or_else(|| {
-            logins.push(login.clone());
-            logins.len() - 1
-        });
-        UserId(position as u32)
+    /// That of the definitions, by the map.
+    #[inline]
+    pub fn revision(&self) -> i64 {
+        self.map.borrow().revision
     }
 
     pub fn link(&self, node: Node, caller: Caller, lane: Lane) -> Rc<Link> {
@@ -480,7 +478,7 @@ impl Cluster {
 
     pub fn dial(&self, node: Node, caller: Caller) -> Dial {
         self.counters().node_connections.add(1);
-        let login = |UserId(position)| self.logins.borrow()[position as usize].clone();
+        let login = |id| self.accounts.get(id).login.clone();
         Dial {
             node,
             clock: self.clock_of(node),

@@ -1,9 +1,11 @@
 //! The order to a client's session to take no more requests, and to close once it has answered those that it has.
 
 use crate::clients::Latch;
+use crate::replies;
 use scatterback_client::Error;
 use std::cell::Cell;
 use std::time::Duration;
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
 /// For so long, a session of a proxy that stops reads on while it need not wait for input.
@@ -68,5 +70,55 @@ impl Ending {
 
     pub async fn wait(&self) {
         self.latch.wait().await
+    }
+}
+
+/// `CLIENT UNBLOCK`, which ends only the client's wait.
+#[derive(Default)]
+pub struct Unblocking {
+    is_blocked: Cell<bool>,
+    /// Whether the command is to get an error.
+    order: Cell<Option<bool>>,
+    has_order: Notify,
+}
+
+struct Blocked<'a>(&'a Cell<bool>);
+
+impl Drop for Blocked<'_> {
+    fn drop(&mut self) {
+        self.0.set(false);
+    }
+}
+
+impl Unblocking {
+    pub fn is_blocked(&self) -> bool {
+        self.is_blocked.get()
+    }
+
+    /// Returns whether the client was blocked.
+    pub fn order(&self, with_error: bool) -> bool {
+        if self.is_blocked() {
+            self.order.set(Some(with_error));
+            self.has_order.notify_waiters();
+        }
+        self.is_blocked()
+    }
+
+    /// The client counts as blocked until this returns or is dropped.
+    pub async fn wait(&self) {
+        self.is_blocked.set(true);
+        let _blocked = Blocked(&self.is_blocked);
+        while self.order.get().is_none() {
+            self.has_order.notified().await
+        }
+    }
+
+    /// Must follow each blocking command. Returns what that gets if it has found nothing, and was told to end.
+    pub fn take_reply(&self, resp3: bool) -> Option<Vec<u8>> {
+        let with_error = self.order.take()?;
+        Some(replies::build(resp3, |it| match with_error {
+            true => it.error("UNBLOCKED client unblocked via CLIENT UNBLOCK"),
+            false => it.null_array(),
+        }))
     }
 }

@@ -68,7 +68,7 @@ impl HangUps {
         self.pipeline(client)
     }
 
-    fn pipeline(&self, id: u64) -> Option<Rc<Pipeline>> {
+    pub fn pipeline(&self, id: u64) -> Option<Rc<Pipeline>> {
         self.pipelines.borrow().get(&id)?.upgrade()
     }
 

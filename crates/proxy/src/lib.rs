@@ -23,9 +23,12 @@
 //! | `outages` | how long a missing part of a log is waited for |
 //! | `last_message` | keeping a dead node's last message from coming after later ones |
 //! | `fence`, `any_node` | requests that `ONCE` cannot guard, and those that need no particular node |
+//! | `latency`, `blame` | how long commands take, and naming the client of a slow one |
 //! | `cluster`, `link` | connections to nodes |
 
+mod accounts;
 mod any_node;
+mod blame;
 mod clients;
 mod clocks;
 mod cluster;
@@ -41,6 +44,7 @@ mod hang_ups;
 mod input;
 pub mod kernel;
 mod last_message;
+mod latency;
 mod link;
 mod listener;
 pub mod machine;
@@ -119,6 +123,7 @@ pub struct Proxy {
     cluster: Rc<Cluster>,
     clients: Rc<Clients>,
     hub: Rc<Hub>,
+    audiences: commands::tracking::Audiences,
     glances: Glances,
     lines: Lines,
     hall: Hall,
@@ -138,6 +143,7 @@ impl Proxy {
                 common,
                 clients,
                 hub: Hub::new(cluster.clone()),
+                audiences: Default::default(),
                 glances: Glances::default(),
                 lines: Lines::default(),
                 hall: Hall::default(),
@@ -232,6 +238,7 @@ impl Proxy {
             buffer_bytes: self.clients.bytes_with_copies(),
             evictions: self.common.memory.evictions.load(Relaxed),
             counters: Counters::sum(&self.common.counters),
+            latencies: latency::sum(&self.common.latencies),
         }
     }
 

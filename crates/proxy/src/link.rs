@@ -12,6 +12,7 @@ use crate::map::{Map, Node};
 use scatterback_client::routing::{Asking, Home, Stream, UnderWay, Witnesses, dial, is_denial};
 use scatterback_client::{Command, Error, Login, Tls};
 use scatterback_resp::frames::Scanner;
+use scatterback_spec::BLOCKED_NOTICE;
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::io;
@@ -85,12 +86,17 @@ struct Shared {
     /// How much longer than usual the node may be silent.
     grace: Cell<Duration>,
     has_joined: Cell<Option<bool>>,
+    /// None unless the node has been asked to say when the request has blocked.
+    has_blocked: Cell<Option<bool>>,
     clock: Rc<LinkClock>,
     /// As in [`Dial`], unless the link has subscriptions, and what the node has been told of it.
     last_loss: Rc<Cell<i64>>,
     told_loss: Cell<i64>,
     /// The node took long over the reply that is being handed out, while many others waited.
     is_reply_slow: Cell<bool>,
+    end: Option<(Node, Option<Lane>)>,
+    /// See [`Slowness::arrived_by`](crate::blame::Slowness::arrived_by). It is as of the last read.
+    slow_if_arrived_by: Cell<Option<Instant>>,
 }
 
 struct Owed {
@@ -103,6 +109,7 @@ impl Link {
     pub fn open(dial: Dial) -> Link {
         let link = Link(Rc::new(Shared {
             clients: Some(dial.clients.clone()),
+            end: Some((dial.node, dial.lane)),
             witnesses: dial.home.witnesses.clone(),
             may_ask: dial.lane == Some(Lane::Reads) && !dial.is_deep,
             clock: Rc::new(dial.clock.clone()),
@@ -163,9 +170,29 @@ impl Link {
         &self.0.has_joined
     }
 
+    /// For the next request, of which the node is asked to say when it has blocked.
+    pub fn expect_notice(&self) {
+        self.0.has_blocked.set(Some(false));
+    }
+
+    /// Whether the node has said so, once the request has ended.
+    pub fn take_notice(&self) -> bool {
+        self.0.has_blocked.take() == Some(true)
+    }
+
     /// For a callback: whether the node took so long over its request that others had to wait.
     pub fn is_reply_slow(&self) -> bool {
         self.0.is_reply_slow.get()
+    }
+
+    /// Whether its node's slow log may have a request that has just been answered, and had arrived then.
+    #[inline]
+    pub fn may_have_logged(&self, arrived: Instant) -> bool {
+        Some(arrived) <= self.0.slow_if_arrived_by.get()
+    }
+
+    pub fn end(&self) -> Option<(Node, Option<Lane>)> {
+        self.0.end
     }
 
     /// For a blocking command, during which the node has a reason to be silent.
@@ -383,6 +410,8 @@ impl Shared {
             self.progress.update(|it| it + 1);
             let is_slow = began.is_some_and(|began| began.elapsed() >= SLOW_REPLY);
             self.is_reply_slow.set(is_slow);
+            let common = &dial.clients.common;
+            (self.slow_if_arrived_by).set(common.slowness.arrived_by(common.started_at));
             let mut rest = &buffer[..];
             while !rest.is_empty() {
                 let count = self.next_count();
@@ -392,7 +421,9 @@ impl Shared {
                 };
                 let replies;
                 (replies, rest) = rest.split_at(length);
-                if count.is_some_and(|it| self.withhold(replies, it)) {
+                if self.has_blocked.get().is_some() && replies == BLOCKED_NOTICE {
+                    self.has_blocked.set(Some(true));
+                } else if count.is_some_and(|it| self.withhold(replies, it)) {
                     self.release();
                 } else if greetings.next().is_some()
                     || !dial.take_unasked.as_ref().is_some_and(|take| take(replies))

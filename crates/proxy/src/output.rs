@@ -4,9 +4,11 @@ use crate::clients::{Charge, Client, Latch};
 use crate::commands::plan::MESSAGES_DROPPED;
 use crate::commands::pubsub::MESSAGE_LOST;
 use crate::gates::Pass;
+use crate::latency::Begun;
 use crate::machine::{GIVEN_UP, Place};
 use scatterback_protocol::Time;
 use scatterback_resp::frames;
+use scatterback_spec::Command as Entry;
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::rc::Rc;
@@ -89,7 +91,11 @@ struct Unsent {
 }
 
 enum Pending {
-    Request { bytes: usize, is_wanted: bool },
+    Request {
+        bytes: usize,
+        is_wanted: bool,
+        begun: Option<Begun>,
+    },
     Reply(Vec<u8>),
 }
 
@@ -132,9 +138,12 @@ impl Output {
         if let Wanted::AfterSkipping(count) = &mut state.wanted {
             *count = count.saturating_sub(1);
         }
-        state
-            .pending
-            .push_back(Pending::Request { bytes, is_wanted });
+        let begun = self.client.take_unplaced();
+        (state.pending).push_back(Pending::Request {
+            bytes,
+            is_wanted,
+            begun,
+        });
         self.client
             .set_request_bytes(self.client.request_bytes() + bytes);
         state.charge.add(bytes);
@@ -152,9 +161,15 @@ impl Output {
     pub fn fill(&self, Place(place): Place, reply: &[u8]) {
         let state = &mut *self.state.borrow_mut();
         let position = (place - state.first) as usize;
-        let Pending::Request { bytes, is_wanted } = state.pending[position] else {
+        let Pending::Request {
+            bytes,
+            is_wanted,
+            begun,
+        } = state.pending[position]
+        else {
             panic!("a request was answered twice");
         };
+        begun.inspect(|&it| self.client.answered().note(it));
         if reply.starts_with(b"-INDOUBT ")
             && !frames::error(reply)
                 .is_some_and(|it| it.contains(MESSAGE_LOST) || it.contains(MESSAGES_DROPPED))
@@ -196,6 +211,17 @@ impl Output {
             pass.note_answer();
         }
         self.note_progress();
+    }
+
+    /// The command that is to be answered there. One that runs alone has no place yet, and is the client's last.
+    pub fn command_at(&self, Place(place): Place) -> Option<&'static Entry> {
+        let state = self.state.borrow();
+        let begun = match state.pending.get(place.checked_sub(state.first)? as usize) {
+            Some(Pending::Request { begun, .. }) => *begun,
+            Some(Pending::Reply(_)) => None,
+            None => self.client.last_command.get(),
+        };
+        begun.map(|it| it.0)
     }
 
     pub fn has_doubt(&self) -> bool {
@@ -382,6 +408,7 @@ impl Output {
                 }
                 state.sending_bytes = sending.len();
             }
+            self.client.answered().record();
             let began = time();
             let written = async {
                 writer.write_all(&sending).await?;

@@ -6,12 +6,12 @@ use crate::cluster::{Caller, Cluster, Lane};
 use crate::foresight::Change;
 use crate::link::Link;
 use crate::machine::{
-    self, Ask, GIVEN_UP, Host, Keys, Kind, Number, Origin, Place, Routes, waited_in_vain,
+    self, Ask, GIVEN_UP, Host, Keys, Kind, Number, Origin, Place, Request, Routes, waited_in_vain,
 };
 use crate::map::Node;
 use crate::output::Output;
 use crate::replies;
-use crate::{kernel, lock};
+use crate::{blame, kernel, lock};
 use futures_util::FutureExt;
 use scatterback_client::Error;
 use scatterback_client::routing::pause;
@@ -223,6 +223,11 @@ impl Host for Seat {
         if lane == Lane::Reads && self.output.is_overdrawn() {
             link.close();
         }
+    }
+
+    #[inline]
+    fn note_reply(&self, link: &Link, origin: Origin, request: &Request) {
+        blame::if_slow(&self.cluster, link, origin, request);
     }
 
     fn kind_of_reads(&self) -> Kind {

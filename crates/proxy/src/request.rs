@@ -215,6 +215,9 @@ impl<'c> Attempts<'c> {
         let attempt = request.send(link, self.retries.ticket.as_ref());
         let (outcome, ()) = tokio::join!(biased; attempt, note_sent);
         let outcome = outcome.and_then(|reply| self.unless_postdated(reply));
+        if outcome.is_ok() {
+            crate::blame::if_slow(self.cluster, link, self.origin, request);
+        }
         if let (Err(failure), Some(pipeline)) = (&outcome, &self.pipeline) {
             self.stamping
                 .note_failure(failure, link.clock(), self.cluster.time());

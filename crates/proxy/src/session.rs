@@ -8,6 +8,9 @@
 //! that its messages overtake none. If a script does not look as if it did, only its messages wait.
 
 mod eval;
+mod serving;
+
+pub use serving::serve;
 
 use crate::clients::{Charge, Client};
 use crate::commands::blocking::Blocking;
@@ -15,12 +18,12 @@ use crate::commands::connection::Identity;
 use crate::commands::once::Once;
 use crate::commands::plan::{Plan, Slots, Step, needs_several_nodes, permit_across};
 use crate::commands::pubsub::{Family, Subscriptions};
+use crate::commands::tracking::note_form;
 use crate::commands::watch::Watch;
-use crate::commands::{flush, functions, info, queues, slowlog, whole};
+use crate::commands::{connection, definitions, flush, info, queues, quotas, slowlog, whole};
 use crate::foresight::changes_of;
 use crate::gates::{await_pass, gate_for};
 use crate::input::{Input, Position};
-use crate::kernel::Stream;
 use crate::machine::{Ask, GIVEN_UP, Keys, Routes};
 use crate::output::{IDLE_BYTES, Output, Wanted};
 use crate::pipeline::{OVERHEAD_BYTES, Pipeline};
@@ -28,30 +31,25 @@ use crate::replies::{self, OK, mistake, not_available};
 use crate::request::{Kind, Origin, Request};
 use crate::{Proxy, any_node};
 use futures_util::FutureExt;
-use futures_util::future::FusedFuture;
 use scatterback_client::{Command, Error};
 use scatterback_protocol::stamp::GRACE;
-use scatterback_resp::parser::{Parsed, Parser, REQUEST_BYTES_MAX};
+use scatterback_resp::parser::{
+    Parsed, Parser, REQUEST_BYTES_MAX, REQUEST_TOO_LARGE, TRANSACTION_TOO_LARGE,
+};
 use scatterback_resp::shape::Split;
 use scatterback_resp::slot::Slot;
 use scatterback_resp::words::{Args, Keyword};
 use scatterback_spec::{Command as Entry, Does, Role, Trait, not_in_transaction};
 use smallvec::SmallVec;
-use std::future::poll_fn;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
-use tokio::io::AsyncWriteExt;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
 /// Until it has authenticated, a client is allowed what a node would allow it.
 const UNAUTHENTICATED_BYTES_MAX: usize = 4 << 10;
 const UNAUTHENTICATED_REQUESTS_MAX: u8 = 16;
 pub const UNAUTHENTICATED_TIMEOUT: Duration = Duration::from_secs(10);
-/// For TLS's farewell.
-const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
-/// How often a connection that has ended is checked for replies that have not arrived.
-const LINGER_POLL: Duration = Duration::from_millis(20);
 
 pub const DISMISSED: &str = "its client has hung up while it waited, and the proxy is short of room, so no later command is run";
 
@@ -87,85 +85,6 @@ struct Transaction {
     /// None once a command could not be queued, so that none may run.
     plan: Option<Plan>,
     charge: Charge,
-}
-
-/// Returns when the connection has ended. Commands that have begun are still carried out, unless they
-/// turn out to be late.
-pub async fn serve(proxy: Rc<Proxy>, pipeline: Rc<Pipeline>, stream: Box<dyn Stream>) {
-    let linger_max = proxy.cluster.timeout;
-    let (reader, mut writer) = tokio::io::split(stream);
-    let (seat, output) = (&pipeline.host, &pipeline.host.output);
-    let (client, input) = (output.client().clone(), Input::new(reader, &pipeline));
-    let mut session = Session {
-        input: input.clone(),
-        read_bytes: 0,
-        bytes_behind_timeout: 0,
-        identity: Identity::new(&proxy.cluster, &client),
-        transaction: None,
-        watch: None,
-        subscriptions: Subscriptions::new(&client, &pipeline),
-        requests_as_unauthenticated: 0,
-        was_polled: None,
-        has_come_alone: false,
-        authenticate_by: Instant::now() + UNAUTHENTICATED_TIMEOUT,
-        proxy: proxy.clone(),
-        client: client.clone(),
-        pipeline: pipeline.clone(),
-    };
-    let converse = async {
-        {
-            let mut reading = pin!(session.read_requests());
-            poll_fn(|context| {
-                let poll = reading.as_mut().poll(context);
-                pipeline.send_gathered();
-                poll
-            })
-            .await;
-        }
-        // That ends its subscriptions and its watch.
-        drop(session);
-        pipeline.pass(u64::MAX);
-        // A client may read no reply until it has written all of its pipeline.
-        let mut hang_up = Box::pin(input.clone().discard().fuse());
-        let all_sent = || output.until(Output::is_all_sent);
-        tokio::select! {
-            biased;
-            () = all_sent() => {}
-            () = &mut hang_up => all_sent().await,
-        }
-        Some(hang_up).filter(|it| !it.is_terminated() && !client.killed.is_set())
-    };
-    let time = || seat.cluster.time();
-    let hang_up = tokio::select! {
-        biased;
-        hang_up = converse => hang_up,
-        () = output.write_to(&mut writer, time, |began| pipeline.note_progress(began)) => None,
-        () = client.killed.wait() => None,
-    };
-    pipeline.end_input();
-    // The first look may find a sign of life. For the second, the connection has ended.
-    let look = || (!output.is_all_answered()).then(|| pipeline.look());
-    look();
-    let tcp = seat.take_socket().filter(|_| seat.is_tcp);
-    look();
-    seat.has_hung_up.set();
-    client.kill();
-    output.discard();
-    proxy.hall.await_exit().await;
-    let _ = timeout(CLOSE_TIMEOUT, writer.shutdown()).await;
-    // A closed socket answers further requests with a reset, and drops the replies that it has not
-    // yet sent.
-    if let (Some(hang_up), Some(socket)) = (hang_up, tcp) {
-        let all_arrived = async {
-            while socket.unacknowledged_bytes() > 0 {
-                sleep(LINGER_POLL).await;
-            }
-        };
-        tokio::select! {
-            () = hang_up => {}
-            _ = timeout(linger_max, all_arrived) => {}
-        }
-    }
 }
 
 impl Session {
@@ -238,7 +157,7 @@ impl Session {
                             let slot = self.watch.as_ref().map(|watch| watch.slot);
                             self.watch = Some(Watch::lost(slot.unwrap_or_default()));
                         }
-                        let error = self.spoil(mistake("ERR the request is too large"));
+                        let error = self.spoil(mistake(REQUEST_TOO_LARGE));
                         self.answer(Err(error));
                     }
                     Err(malformed) => {
@@ -334,8 +253,7 @@ impl Session {
     fn admit_unauthenticated(&mut self, parser: &Parser, is_whole: bool) -> bool {
         self.requests_as_unauthenticated += u8::from(is_whole);
         self.requests_as_unauthenticated <= UNAUTHENTICATED_REQUESTS_MAX
-            && parser.extent() <= UNAUTHENTICATED_BYTES_MAX
-            && !parser.is_oversized()
+            && !parser.exceeds(UNAUTHENTICATED_BYTES_MAX)
     }
 
     fn answer(&self, dispatched: Dispatched) {
@@ -351,8 +269,23 @@ impl Session {
         self.proxy.cluster.counters().commands.add(1);
         let entry = self.admit(args).map_err(|error| self.spoil(error))?;
         self.client.note_command(entry, *arrived);
+        if !self.identity.passes(&self.proxy.cluster, entry, args) {
+            self.was_polled = Some(false);
+            let vet = (self.identity).vet(
+                &self.proxy.cluster,
+                *arrived,
+                (entry, args),
+                self.transaction.is_some(),
+            );
+            Box::pin(vet).await.map_err(|error| self.spoil(error))?;
+        }
         let (name, mut caller) = (Keyword::new(args[0]), self.identity.caller);
         let (name, is_in_transaction) = (name.as_str(), self.transaction.is_some());
+        if let Some(tracker) = &mut self.identity.tracker
+            && Box::pin(tracker.prepare(entry, args, is_in_transaction)).await
+        {
+            self.was_polled = Some(false);
+        }
         let slots = Slots::of(entry, args);
         if self.output().is_all_answered()
             && let Some(to) = gate_for(
@@ -404,9 +337,15 @@ impl Session {
         }
         // The rest would make every connection's future large, as its rare steps would make this one.
         let dispatched = Box::pin(self.dispatch_other(entry, name, args, origin)).await;
+        let is_subscriber = !self.subscriptions.is_empty();
+        note_form(&self.client.form, self.identity.caller.resp3, is_subscriber);
         if entry.timeout.is_some() {
             *arrived = Instant::now();
+        } else if entry.subscribes() || name == "reset" {
+            self.subscriptions.show_counts();
         }
+        let queued = (self.transaction.as_ref()).map(|it| it.plan.as_ref().map_or(0, Plan::count));
+        self.client.queued.set(queued);
         dispatched
     }
 
@@ -495,19 +434,10 @@ impl Session {
             ("ping" | "echo", [message]) => replies::build(false, |reply| reply.bulk(message)),
             ("select", [b"0"]) => OK.to_vec(),
             ("client", [reply, mode]) if reply.eq_ignore_ascii_case(b"reply") => {
-                let wanted = match Keyword::new(mode).as_str() {
-                    "on" => Wanted::All,
-                    "off" => Wanted::None,
-                    "skip" => Wanted::AfterSkipping(2),
-                    _ => return Err(mistake("ERR syntax error")),
-                };
-                self.output().want(wanted);
+                self.output().want(connection::wanted(mode)?);
                 OK.to_vec()
             }
             ("client", _) => Box::pin(self.identity.client(&self.proxy, origin, args)).await?,
-            ("cluster", _) => {
-                return Err(mistake("ERR This instance has cluster support disabled"));
-            }
             _ if entry.has(Trait::Internal) => return Err(not_available(name)),
             _ if name == "watch" || entry.scope == Some(Family::Shard) => {
                 return Box::pin(self.run_alone(entry, name, args, origin)).await;
@@ -539,6 +469,10 @@ impl Session {
                 let began = Instant::now();
                 let end = self.input.await_end(&self.client);
                 let end = end.then(|()| self.client.ending.allow_last_try(began));
+                let end = (end, self.client.unblocking.wait());
+                let end = async {
+                    tokio::select! { () = end.0 => {} () = end.1 => {} }
+                };
                 return self.end_wait(Box::pin(blocking.run(&cluster, origin, end)).await);
             }
             Slots::Several if entry.may_block(args) => {
@@ -554,7 +488,8 @@ impl Session {
 
     fn end_wait(&self, outcome: Dispatched) -> Dispatched {
         let is_pipelined = || !self.has_come_alone || self.input.backlog_bytes() > 0;
-        outcome?.map_or_else(
+        let unblocked = (self.client.unblocking).take_reply(self.identity.caller.resp3);
+        outcome?.or(unblocked).map_or_else(
             || self.client.ending.end_wait(is_pipelined()),
             |it| Ok(Some(it)),
         )
@@ -651,9 +586,9 @@ impl Session {
         };
         let question = || any_node::question(cluster, origin, Command::from_words(args));
         let reply = match name {
-            "auth" => self.identity.auth(cluster, origin, args).await,
+            "auth" => self.identity.auth(&self.proxy, origin, args).await,
             "hello" => {
-                let reply = self.identity.hello(cluster, origin, args).await;
+                let reply = self.identity.hello(&self.proxy, origin, args).await;
                 self.subscriptions.set_resp3(self.identity.caller.resp3);
                 reply
             }
@@ -678,7 +613,7 @@ impl Session {
             "pubsub" => proxy.hub.pubsub(origin, args).await,
             "script" => cluster.common.scripts.script(cluster, origin, args).await,
             "function" => {
-                functions::function(cluster, &cluster.common.scripts, origin, (entry, args)).await
+                definitions::function(cluster, &cluster.common.scripts, origin, (entry, args)).await
             }
             "info" => Ok(info::info(&proxy, origin, args).await),
             "dbsize" => whole::dbsize(cluster, origin).await,
@@ -687,15 +622,22 @@ impl Session {
             "randomkey" => whole::random_key(cluster, origin).await,
             _ if entry.flushes() => flush::flush(&self.pipeline, origin, args).await,
             "config" if subcommand.as_str() == "set" => {
-                whole::tell_all(cluster, origin, args).await
+                proxy.common.slowness.forget();
+                definitions::config_set(cluster, origin, args).await
             }
             "config" if subcommand.as_str() == "resetstat" => {
                 let reply = whole::tell_all(cluster, origin, args).await;
                 proxy.common.sums.forget();
                 reply
             }
+            "cluster" => whole::cluster(cluster, origin, args).await,
+            "acl" => definitions::acl(cluster, origin, args).await,
             "slowlog" => slowlog::slowlog(cluster, origin, args).await,
-            "command" | "config" => question().await,
+            "feed" | "quota" if entry.does(Some(args[1])) == Some(Does::Configures) => {
+                definitions::change(cluster, origin, args).await
+            }
+            "quota" if subcommand.as_str() == "list" => quotas::list(cluster, origin, args).await,
+            "command" | "config" | "feed" | "quota" => question().await,
             _ if entry.fits_transaction() && self.writes(entry) => ask(Kind::WriteAnywhere).await,
             _ if entry.fits_transaction() => question().await,
             // It might change the state of a link that other clients share.
@@ -784,7 +726,7 @@ impl Session {
             let fits = plan.bytes() <= REQUEST_BYTES_MAX;
             let fits = fits
                 .then_some(())
-                .ok_or_else(|| mistake("ERR the transaction is too large"));
+                .ok_or_else(|| mistake(TRANSACTION_TOO_LARGE));
             added.and(fits).map_err(|error| self.spoil(error))?;
         }
         Ok(b"+QUEUED\r\n".to_vec())

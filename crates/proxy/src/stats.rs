@@ -1,6 +1,8 @@
 //! What the proxy counts.
 
+use scatterback_protocol::latency::Histogram;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 /// The proxy at one instant.
 #[derive(Debug, Default)]
@@ -16,6 +18,8 @@ pub struct Stats {
     /// Clients that were disconnected for the memory that they held.
     pub evictions: u64,
     pub counters: Counters,
+    /// For each command that has been used: its name, how many took how long, and the sum of their times.
+    pub latencies: Vec<(String, Histogram, Duration)>,
 }
 
 /// Each thread has its own.

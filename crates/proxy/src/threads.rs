@@ -3,11 +3,13 @@
 //! A connection stays with one thread, which has its own links, subscriptions and copy of the map. To the masters,
 //! all threads are one door and one sender. The first also follows the map and the cluster's clock.
 
+use crate::blame::Slowness;
 use crate::clients::Memory;
 use crate::commands::info::Sums;
 use crate::commands::scripts::Scripts;
 use crate::door::Door;
 use crate::gates::Answers;
+use crate::latency::Latencies;
 use crate::machine::{DoorClock, List};
 use crate::map::Map;
 use crate::outages::Outages;
@@ -19,7 +21,7 @@ use std::collections::VecDeque;
 use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::rc::Rc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::Instant;
@@ -33,6 +35,8 @@ pub struct Common {
     pub(crate) mail: Mail,
     /// For each thread.
     pub(crate) counters: Vec<Counters>,
+    pub(crate) latencies: Vec<Latencies>,
+    pub(crate) slowness: Slowness,
 
     pub(crate) door: Door,
     pub(crate) answers: Answers,
@@ -53,6 +57,7 @@ pub struct Common {
 
     /// Only for the log, since the nodes see no client's address. They do the slowing.
     pub(crate) guesses: Mutex<Guesses>,
+    pub(crate) changes_of_users: AtomicU64,
     pub(crate) scripts: Scripts,
     pub(crate) sums: Sums,
 }
@@ -82,6 +87,8 @@ impl Common {
                 | u128::from(fastrand::u64(..) | 1 << 31),
             mail: Mail(Vec::from_iter((0..threads).map(|_| Mailbox::default()))),
             counters: Vec::from_iter((0..threads).map(|_| Counters::default())),
+            latencies: Vec::from_iter((0..threads).map(|_| Latencies::default())),
+            slowness: Slowness::default(),
             door: Door::default(),
             answers: Answers::default(),
             seats: Seats::new(config.clients_max, threads),
@@ -96,6 +103,7 @@ impl Common {
             trouble: Notify::new(),
             outages: Outages::default(),
             guesses: Mutex::default(),
+            changes_of_users: AtomicU64::new(0),
             scripts: Scripts::default(),
             sums: Sums::default(),
             config,

@@ -91,6 +91,8 @@ struct State {
     awaits_fence: bool,
     /// It goes to all nodes.
     is_widened: bool,
+    /// It always does, since it is a pattern or a channel of keyspace notifications.
+    is_wide: bool,
 }
 
 struct Announcement {
@@ -103,7 +105,7 @@ struct Announcement {
 
 impl Announcer {
     /// None if there are too many.
-    pub fn announce(&mut self, topic: Topic) -> Option<Known> {
+    pub fn announce(&mut self, topic: Topic, is_for_events: bool) -> Option<Known> {
         let (is_pattern, bytes) = match &topic {
             Topic::Pattern(pattern) => (true, pattern.len()),
             Topic::Channel(_) => (false, 0),
@@ -122,7 +124,7 @@ impl Announcer {
                 new.insert(State::default())
             }
         };
-        state.is_wanted = true;
+        (state.is_wanted, state.is_wide) = (true, is_pattern || is_for_events);
         state.awaits_fence &= !self.is_fenced;
         Some(match state.is_known && has_met_all {
             false => Known::NotYet,
@@ -334,8 +336,7 @@ impl Announcer {
                 continue;
             };
             let home = home_of(&topic, peers);
-            state.is_widened |=
-                matches!(topic, Topic::Pattern(_)) || home.is_none() && !state.is_renewed;
+            state.is_widened |= state.is_wide || home.is_none() && !state.is_renewed;
             let receivers = match state.is_widened {
                 true => Vec::from_iter(members.all()),
                 false => Vec::from_iter(home),
@@ -430,7 +431,7 @@ impl Announcer {
             if state.is_widened || is_settled_home {
                 state.awaits_fence |= !state.is_known && state.is_widened && !self.is_fenced;
                 (state.is_known, state.is_renewed) = (true, true);
-                state.is_widened &= matches!(topic, Topic::Pattern(_));
+                state.is_widened &= state.is_wide;
             } else {
                 state.is_widened = true;
                 state.make_due(topic, &mut self.due);

@@ -151,7 +151,10 @@ impl Census {
             } else if is_new {
                 known.directory.is_in_use = true;
                 round.count = count_here(known.subscriptions, poll);
-                let told = known.directory.told_of(&sample(poll), peers, &mut 0);
+                let told =
+                    known
+                        .directory
+                        .told_of((&poll.channel, poll.is_sharded), peers.now, &mut 0);
                 round.include(told, members, peers);
                 let channel = channel_id(&poll.channel);
                 let others = match peers

@@ -3,7 +3,7 @@
 //! It may name too many nodes. Where it may name too few, it says so.
 
 use super::peers::{Members, Peers};
-use super::publication::{Publication, channel_id};
+use super::publication::channel_id;
 use super::roll_call::RollCall;
 use super::subscriptions::MATCHING_WORK_MAX;
 use bytes::Bytes;
@@ -191,16 +191,17 @@ impl Directory {
     /// pattern, or could not rely on the channel's home. Adds to `work`.
     pub fn told_of(
         &self,
-        publication: &Publication,
-        peers: &Peers,
+        (channel, is_sharded): (&[u8], bool),
+        now: Time,
         work: &mut usize,
     ) -> Option<Vec<NodeId>> {
-        if !is_settled(self.patterns_settled_at, peers.now) || peers.now < self.overflowed_until {
+        if !is_settled(self.patterns_settled_at, now) || now < self.overflowed_until {
             return None;
+        } else if self.entries.is_empty() {
+            return Some(Vec::new());
         }
-        let channel = publication.channel();
         let mut nodes = Vec::from_iter(self.announced(channel_id(channel)));
-        if publication.is_sharded() {
+        if is_sharded {
             return Some(nodes);
         }
         let mut budget = Budget::new(MATCHING_WORK_MAX);

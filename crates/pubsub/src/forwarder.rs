@@ -162,6 +162,7 @@ impl Forwarder {
             let audience = match peers.home(channel.slot) {
                 _ if publication.is_sharded() && !peers.is_reliable() => Audience::Nobody,
                 _ if publication.is_for_everybody() => Audience::Unknown,
+                _ if publication.is_event() => Audience::Nodes(Vec::new()),
                 Some(home) if home.log != peers.myself.log => {
                     let number = self.forwarded + self.asked.len() as u64;
                     let for_home = questions.entry(home.profile.peer_addr).or_default();
@@ -197,7 +198,11 @@ impl Forwarder {
             let number = self.forwarded;
             self.forwarded += 1;
             self.queued_bytes -= publication.footprint();
-            let known_here = directory.told_of(&publication, peers, &mut work);
+            let known_here = directory.told_of(
+                (publication.channel(), publication.is_sharded()),
+                now,
+                &mut work,
+            );
             let mut receivers = receivers(audience, known_here, members);
             receivers.retain(|it| it.node != peers.myself.id);
             let (frame, is_ordered) = (publication.frame(), publication.awaited_until.is_some());

@@ -277,6 +277,7 @@ impl PubSub {
             for message in &offer.messages {
                 counts.add((offer.number, message), &self.subscriptions, &mut work);
             }
+            (offer.messages.iter()).for_each(|it| self.inbox.audit.note(publisher, it));
             self.inbox.lobby.take(offer);
         }
         self.inbox.admit();
@@ -307,6 +308,7 @@ impl PubSub {
     ) -> Vec<Publication> {
         let (mut messages, mut bytes) = (Vec::new(), self.outbox.bytes + self.inbox.bytes());
         while let Some(mut publication) = Publication::split_off(&mut frames) {
+            let awaited_until = awaited_until.filter(|_| !publication.is_event());
             (publication.stamp, publication.awaited_until) = (stamps.next(), awaited_until);
             if bytes >= RECEIVED_BYTES_MAX {
                 self.inbox.miss(&publication);

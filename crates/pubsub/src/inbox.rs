@@ -1,6 +1,7 @@
 //! The messages for this node's subscribers: which of them to take, and whether they are in order.
 
 use super::counts::Counts;
+use super::events::{Audit, Bulletin};
 use super::lobby::Lobby;
 use super::order::Deliveries;
 use super::peers::{Members, Peers};
@@ -32,6 +33,7 @@ pub struct Inbox {
     /// Who has yet to get the message that was last taken.
     deliveries: VecDeque<Delivery>,
     delivered: Deliveries,
+    pub audit: Audit,
     /// The last message with an origin in each slot of channels, and when it came.
     last_written: BTreeMap<Slot, (Time, Stamp)>,
     heard: BTreeMap<LogId, Heard>,
@@ -104,6 +106,9 @@ impl Inbox {
     /// With no room for a message there is no time to match it either, so every subscriber to a
     /// pattern may have missed it.
     pub fn miss(&mut self, publication: &Publication) {
+        if publication.is_event() {
+            return self.missed.has_events = true;
+        }
         let channel = Bytes::copy_from_slice(publication.channel());
         self.missed.names.insert((publication.scope(), channel));
         self.missed.has_all_patterns |= !publication.is_sharded();
@@ -172,6 +177,9 @@ impl Inbox {
             match self.verdicts.pop_front()? {
                 it if it.is_repeat
                     && (publication.is_notice() || Mutant::RepeatsAreSilent.is_on()) => {}
+                _ if let Some(it) = publication.bulletin() => {
+                    self.missed.has_events |= it == Bulletin::Gap
+                }
                 _ if publication.is_for_everybody() => self.missed.has_all = true,
                 it => return Some(Addressing::new(publication, it)),
             }
@@ -183,6 +191,7 @@ impl Inbox {
     fn judge(&mut self, position: usize, members: &Members, now: Time) -> Verdict {
         let publication = &self.messages[position];
         let (mut is_in_order, mut is_repeat) = (!publication.may_be_overtaken, false);
+        is_in_order &= self.audit.admit(publication);
         if let Some((stamp, origin)) = publication.stamp.zip(publication.origin()) {
             let heard = self.heard.entry(origin.incarnation).or_default();
             let slot = Slot::of(publication.channel());
@@ -237,6 +246,7 @@ impl Inbox {
     /// Its subscribers are closed, and its next incarnation is another caller.
     pub fn begin_again(&mut self) {
         (self.catch_up.call, self.catch_up.ticket) = (None, None);
+        self.audit = Audit::default();
         self.lobby.forget(|_, _| true);
         self.admit();
     }

@@ -32,6 +32,7 @@
 //! | `counts` | telling a sender who gets its messages here |
 //! | `census` | counting the subscribers on all nodes, for a script or a receipt |
 //! | `witness` | standing in for a silent receiver |
+//! | `events` | keyspace notifications |
 //! | `peers`, `roll_call` | the other nodes, and asking all of them |
 //! | `hearing` | what to do with each message from another node |
 
@@ -39,6 +40,7 @@ mod announcer;
 mod census;
 mod counts;
 mod directory;
+pub mod events;
 mod forwarder;
 mod hearing;
 mod inbox;
@@ -71,6 +73,7 @@ use scatterback_probes::Mutant;
 use scatterback_protocol::machine::ClientId;
 use scatterback_protocol::pubsub::{Poll, PubSubMessage};
 use scatterback_protocol::{ClusterId, LogId, Seq, Slot, Time};
+use scatterback_spec::events::Interest;
 use std::collections::BTreeMap;
 use subscriptions::Missed;
 use witness::Witness;
@@ -86,6 +89,8 @@ pub struct PubSub {
     pub is_leaving: bool,
     /// It has had no lease for a while, and so could confirm no message.
     pub is_cut_off: bool,
+    /// Keyspace notifications are on.
+    pub has_events: bool,
     closes_at: Option<Time>,
     /// Publishers and homes need a lease, which a master does not keep up unasked.
     pub lease_wanted_until: Time,
@@ -110,7 +115,7 @@ impl PubSub {
 
     /// Has the cluster told of a subscription that is about to be made. None if this node has too many.
     pub fn prepare(&mut self, scope: Scope, name: &[u8]) -> Option<Known> {
-        self.announcer.announce(subscriptions::topic(scope, name))
+        (self.announcer).announce(subscriptions::topic(scope, name), is_for_events(name))
     }
 
     /// Returns whether the cluster knows of it. If not, the name's subscribers are closed when it does.
@@ -122,7 +127,8 @@ impl PubSub {
         name: &[u8],
     ) -> bool {
         let topic = subscriptions::topic(scope, name);
-        let is_known = self.announcer.announce(topic.clone()) > Some(Known::NotYet);
+        let is_known =
+            self.announcer.announce(topic.clone(), is_for_events(name)) > Some(Known::NotYet);
         if !is_known {
             self.announcer.doubt(topic.clone());
         }
@@ -159,7 +165,11 @@ impl PubSub {
     }
 
     pub fn has_room(&self) -> bool {
-        self.outbox.bytes + self.inbox.bytes() + self.forwarder.queued_bytes() < QUEUED_BYTES_MAX
+        self.queued_bytes() < QUEUED_BYTES_MAX
+    }
+
+    fn queued_bytes(&self) -> usize {
+        self.outbox.bytes + self.inbox.bytes() + self.forwarder.queued_bytes()
     }
 
     /// The [origin](Publication::origin) that the next message gets whose request has written.
@@ -200,7 +210,7 @@ impl PubSub {
 
     pub fn has_missed(&self) -> bool {
         let missed = &self.inbox.missed;
-        missed.has_all || missed.has_all_patterns || !missed.names.is_empty()
+        missed.has_all || missed.has_events || missed.has_all_patterns || !missed.names.is_empty()
     }
 
     /// What has missed a message since the last call.
@@ -324,10 +334,16 @@ impl PubSub {
         }
         for incarnation in std::mem::take(&mut self.members.deaths) {
             self.inbox.note_death(incarnation, peers.now);
+            self.inbox.missed.has_events |=
+                self.inbox.audit.note_death(incarnation) && self.has_events;
             self.callers.remove(&incarnation);
             self.witness.hurry(peers.now);
             let calls = [self.inbox.roll_call(), self.directory.roll_call()];
             (calls.into_iter().flatten()).for_each(|it| it.hurry(peers.now));
         }
     }
+}
+
+fn is_for_events(name: &[u8]) -> bool {
+    Interest::of(name, false) == Interest::Only
 }

@@ -1,5 +1,6 @@
 //! One published message.
 
+use super::events::Bulletin;
 use bytes::Bytes;
 use scatterback_protocol::pubsub::{ChannelId, Count};
 use scatterback_protocol::{ClusterId, Slot, Time};
@@ -18,8 +19,15 @@ const HAS_ORIGIN: u8 = 2;
 const NOTICE: u8 = 4;
 /// A notice for all channels.
 const FOR_EVERYBODY: u8 = 8;
+/// A keyspace notification, whose frame ends with its [`Place`]. For everybody, it is a [`Bulletin`].
+const EVENT: u8 = 16;
+const FAREWELL: u8 = 32;
+const PLACE_BYTES: usize = 10;
 /// What a message takes in the queues, beyond its frame.
 const OVERHEAD_BYTES: usize = 128;
+
+/// The slot of an event's key, and the version of the map by which its master served that.
+pub type Place = (Slot, u64);
 
 /// Clones share their bytes.
 #[derive(Clone)]
@@ -52,14 +60,34 @@ impl Publication {
         Publication::of(if is_sharded { SHARDED } else { 0 }, channel, payload, None)
     }
 
+    pub(crate) fn of_event(channel: &[u8], payload: &[u8], (slot, version): Place) -> Publication {
+        let place = (slot.index() as u128) << 64 | u128::from(version);
+        Publication::framed(EVENT, channel, payload, &place.to_le_bytes()[..PLACE_BYTES])
+    }
+
+    pub(crate) fn of_bulletin(bulletin: Bulletin) -> Publication {
+        let farewell = FAREWELL * u8::from(bulletin == Bulletin::Farewell);
+        Publication::framed(
+            EVENT | FOR_EVERYBODY | farewell,
+            &[],
+            &[],
+            &[0; PLACE_BYTES],
+        )
+    }
+
     fn of(flags: u8, channel: &[u8], payload: &[u8], origin: Option<Stamp>) -> Publication {
+        match origin.map(|it| it.to_bytes(ClusterId(0))) {
+            Some(origin) => Publication::framed(flags | HAS_ORIGIN, channel, payload, &origin),
+            None => Publication::framed(flags, channel, payload, &[]),
+        }
+    }
+
+    fn framed(flags: u8, channel: &[u8], payload: &[u8], end: &[u8]) -> Publication {
         let [channel_bytes, payload_bytes] = [channel, payload].map(|it| it.len() as u32);
         let mut header = [channel_bytes, payload_bytes].map(u32::to_le_bytes);
-        header[0][FLAGS_AT] = flags | origin.map_or(0, |_| HAS_ORIGIN);
-        let origin = origin.map(|it| it.to_bytes(ClusterId(0)));
-        let origin = origin.as_ref().map_or(&[][..], |it| it);
+        header[0][FLAGS_AT] = flags;
         Publication {
-            frame: [header.as_flattened(), channel, payload, origin]
+            frame: [header.as_flattened(), channel, payload, end]
                 .concat()
                 .into(),
             channel_bytes,
@@ -82,8 +110,9 @@ impl Publication {
     pub fn split_off(frames: &mut Bytes) -> Option<Publication> {
         let &[a, b, c, flags, d, e, f, g] = frames.first_chunk()?;
         let [channel_bytes, payload_bytes] = [[a, b, c, 0], [d, e, f, g]].map(u32::from_le_bytes);
-        let origin_bytes = STAMP_BYTES * usize::from(flags & HAS_ORIGIN != 0);
-        let end = HEADER_BYTES + channel_bytes as usize + payload_bytes as usize + origin_bytes;
+        let end_bytes = STAMP_BYTES * usize::from(flags & HAS_ORIGIN != 0)
+            + PLACE_BYTES * usize::from(flags & EVENT != 0);
+        let end = HEADER_BYTES + channel_bytes as usize + payload_bytes as usize + end_bytes;
         (end <= frames.len()).then(|| Publication {
             frame: frames.split_to(end),
             channel_bytes,
@@ -152,6 +181,25 @@ impl Publication {
 
     pub fn is_sharded(&self) -> bool {
         self.flags() & SHARDED != 0
+    }
+
+    pub(crate) fn is_event(&self) -> bool {
+        self.flags() & EVENT != 0
+    }
+
+    pub(crate) fn bulletin(&self) -> Option<Bulletin> {
+        let kinds = [Bulletin::Gap, Bulletin::Farewell];
+        (self.is_event() && self.is_for_everybody())
+            .then(|| kinds[usize::from(self.flags() & FAREWELL != 0)])
+    }
+
+    pub(crate) fn place(&self) -> Option<Place> {
+        let bytes = self.frame.last_chunk::<PLACE_BYTES>();
+        let &[version @ .., low, high] =
+            bytes.filter(|_| self.is_event() && !self.is_for_everybody())?;
+        let slot =
+            usize::from(u16::from_le_bytes([low, high])) % scatterback_resp::slot::SLOT_COUNT;
+        Some((Slot::at(slot), u64::from_le_bytes(version)))
     }
 
     pub(crate) fn is_notice(&self) -> bool {

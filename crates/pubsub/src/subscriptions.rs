@@ -9,6 +9,7 @@ use scatterback_protocol::pubsub::{Count, Topic};
 use scatterback_protocol::{ClusterId, Slot};
 use scatterback_resp::glob::Budget;
 use scatterback_resp::reply::Reply;
+use scatterback_spec::events::{BY_EVENT, BY_KEY, Interest};
 pub use scatterback_spec::messages::Scope;
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -53,6 +54,8 @@ pub struct Share {
 pub struct Missed {
     pub(super) names: BTreeSet<(Scope, Bytes)>,
     pub(super) has_all_patterns: bool,
+    /// All that can get keyspace notifications.
+    pub(super) has_events: bool,
     /// Nobody knows the names.
     pub has_all: bool,
 }
@@ -83,7 +86,7 @@ pub struct Delivery {
     pub is_repeat: bool,
     scope: Scope,
     name: Bytes,
-    publication: Publication,
+    pub publication: Publication,
 }
 
 impl Subscribers {
@@ -131,6 +134,12 @@ impl Subscriptions {
         subscribers.map_or(0, |it| it.count(count))
     }
 
+    /// False if no subscription here is for this channel.
+    pub(super) fn may_want(&self, channel: &[u8]) -> bool {
+        self.names(Scope::Pattern).len() > 0
+            || self.by_name[Scope::Channel as usize].contains_key(channel)
+    }
+
     /// The connections with shares.
     pub fn sharers(&self) -> impl ExactSizeIterator<Item = ClientId> {
         self.sharers.keys().copied()
@@ -153,9 +162,23 @@ impl Subscriptions {
         &'a self,
         missed: &'a Missed,
     ) -> impl Iterator<Item = (ClientId, Scope, &'a Bytes)> {
-        let patterns = (self.names(Scope::Pattern)).take_while(|_| missed.has_all_patterns);
+        let patterns = (self.names(Scope::Pattern))
+            .take_while(|_| missed.has_all_patterns || missed.has_events);
+        let patterns = patterns
+            .filter(|it| missed.has_all_patterns || Interest::of(it, true) > Interest::None);
+        let of_events = [BY_EVENT, BY_KEY]
+            .into_iter()
+            .filter(|_| missed.has_events)
+            .flat_map(|prefix| {
+                let from =
+                    self.by_name[Scope::Channel as usize].range(Bytes::from_static(prefix)..);
+                from.map(|it| (Scope::Channel, it.0))
+                    .take_while(move |it| it.1.starts_with(prefix))
+            });
         let names = missed.names.iter().map(|(scope, name)| (*scope, name));
-        let names = names.chain(patterns.map(|name| (Scope::Pattern, name)));
+        let names = names
+            .chain(of_events)
+            .chain(patterns.map(|name| (Scope::Pattern, name)));
         names.flat_map(|(scope, name)| {
             let subscribers = self.by_name[scope as usize].get(name).into_iter();
             (subscribers.flat_map(Subscribers::all)).map(move |client| (client, scope, name))
@@ -325,6 +348,10 @@ impl Subscribed {
 
     pub fn first(&self, scope: Scope) -> Option<Bytes> {
         self.of(scope)?.first().cloned()
+    }
+
+    pub fn names(&self, scope: Scope) -> Vec<Bytes> {
+        self.of(scope).into_iter().flatten().cloned().collect()
     }
 
     pub fn contains(&self, scope: Scope, name: &[u8]) -> bool {

@@ -8,7 +8,15 @@ use std::ops::Range;
 
 /// It has room for the longest string, or for a transaction of some hundred thousand commands.
 pub const REQUEST_BYTES_MAX: usize = 72 << 20;
-pub const ARGUMENTS_MAX: usize = 1 << 17;
+/// It has room for a million pairs.
+pub const ARGUMENTS_MAX: usize = 1 << 21;
+/// The refusal of a request beyond either.
+pub const REQUEST_TOO_LARGE: &str =
+    "ERR the request is too large: it may have 72 MiB and 2097152 arguments";
+pub const TRANSACTION_TOO_LARGE: &str = "ERR the transaction is too large: it may have 72 MiB, counting 48 bytes more for each argument";
+/// The parser allows so much more, for what a proxy puts around a request.
+const WRAPPER_ARGUMENTS_MAX: usize = 16;
+const WRAPPER_BYTES_MAX: usize = 4 << 10;
 const COMMON_ARGUMENTS_MAX: usize = 16;
 const QUICK_ARGUMENTS_MAX: usize = 1024;
 const STRING_BYTES_MIN: usize = "$0\r\n\r\n".len();
@@ -117,6 +125,16 @@ impl Parser {
         }
     }
 
+    /// Whether the request is known to be longer than this, if only by the number of its strings.
+    pub fn exceeds(&self, bytes: usize) -> bool {
+        let unseen = match self.state {
+            State::Header { left } => left,
+            State::Body { left, .. } => left - 1,
+            State::Start | State::Line | State::Done => 0,
+        };
+        self.oversized || self.extent() + unseen * STRING_BYTES_MIN > bytes
+    }
+
     /// Of a request that is incomplete: how many bytes the caller must now drop from the input.
     pub fn take_discarded(&mut self) -> usize {
         if self.oversized {
@@ -159,7 +177,7 @@ impl Parser {
             None => Ok(None),
             Some(b'*') => Ok(self.number(input, Malformed::Count)?.map(|count| {
                 let left = usize::try_from(count).unwrap_or(0);
-                self.oversized = left > ARGUMENTS_MAX;
+                self.oversized = left > ARGUMENTS_MAX + WRAPPER_ARGUMENTS_MAX;
                 State::Header { left }
             })),
             Some(_) => Ok(Some(State::Line)),
@@ -180,7 +198,7 @@ impl Parser {
             .ok()
             .filter(|&length| length <= DECLARED_BYTES_MAX);
         let length = length.ok_or(Malformed::Length)?;
-        self.oversized |= self.position + length > REQUEST_BYTES_MAX;
+        self.oversized |= self.position + length > REQUEST_BYTES_MAX + WRAPPER_BYTES_MAX;
         Ok(Some(State::Body { left, length }))
     }
 

@@ -186,7 +186,7 @@ pub fn hexadecimal_seconds(text: &[u8]) -> Option<f64> {
     Some(u64::from_str_radix(digits, 16).ok()? as f64)
 }
 
-/// The position of the value that the last such option of `XREAD` or `XREADGROUP` has.
+/// The position of the value that the last such option of `XREAD`, `XREADGROUP` or `FEEDREAD` has.
 pub fn stream_option(args: Args, name: &str) -> Option<usize> {
     let last = stream_options(args).filter(|&at| is(args[at], name)).last();
     last.map(|at| at + 1).filter(|&at| at < args.len())
@@ -200,7 +200,8 @@ fn stream_options(args: Args) -> impl Iterator<Item = usize> {
         "group" => Some(at + 3),
         _ => Some(at + 2),
     };
-    std::iter::successors(Some(1), next).take_while(|&at| at < args.len())
+    let has_cursor = args.first().is_some_and(|it| is(it, "feedread"));
+    std::iter::successors(Some(1 + usize::from(has_cursor)), next).take_while(|&at| at < args.len())
 }
 
 fn streams(args: Args) -> Range<usize> {

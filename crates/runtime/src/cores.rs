@@ -18,6 +18,9 @@ const BUSY_SHARE_MAX: f32 = 2.0 / 3.0;
 const IDLE_INTERVAL: Duration = Duration::from_millis(200);
 /// A node with a replication thread has its cores to itself, and of four, three may be waiting awake.
 const OWN_BUSY_SHARE_MAX: f32 = 0.9;
+/// A waking doubles a read's time, and adds little to a write's. So the threads that only serve reads go on until
+/// all others have gone to sleep, and some thread has to wait even so (journal/crowded-machine.md).
+const READS_BUSY_SHARE_MAX: f32 = 1.125;
 
 /// When a busy thread may take more of the processor than its work needs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -74,6 +77,14 @@ impl Cores {
         }
     }
 
+    /// For a proxy. Each read passes it twice, so it polls for as long as a node with cores of its own does.
+    pub fn nearly_all() -> Cores {
+        Cores {
+            busy_share_max: OWN_BUSY_SHARE_MAX,
+            ..Cores::new()
+        }
+    }
+
     pub fn for_spinning(spinning: Spinning) -> Option<Cores> {
         (spinning != Spinning::Never).then(|| Cores {
             are_always_spare: spinning == Spinning::Always,
@@ -83,6 +94,14 @@ impl Cores {
             },
             ..Cores::new()
         })
+    }
+
+    /// For a port thread or an answering thread.
+    pub(crate) fn for_reads(mut self) -> Cores {
+        if self.busy_share_max == OWN_BUSY_SHARE_MAX {
+            self.busy_share_max = READS_BUSY_SHARE_MAX;
+        }
+        self
     }
 
     pub fn with(count: usize, loadavg: Option<File>) -> Cores {
@@ -137,7 +156,8 @@ impl Cores {
         let before = std::mem::replace(&mut own.ticks, ticks);
         own.were_idle = before.zip(ticks).is_some_and(|(before, after)| {
             let idle = after.idle.saturating_sub(before.idle) as f32;
-            idle > after.all.saturating_sub(before.all) as f32 * (1.0 - self.busy_share_max)
+            let idle_share_min = 1.0 - self.busy_share_max.min(OWN_BUSY_SHARE_MAX);
+            idle > after.all.saturating_sub(before.all) as f32 * idle_share_min
         });
     }
 
@@ -195,6 +215,27 @@ mod tests {
         assert_eq!(Ticks::of_confined(stat, &set), Some(Ticks { idle, all }));
         set.set(0);
         assert_eq!(Ticks::of_confined(stat, &set), None);
+    }
+
+    #[test]
+    fn the_threads_of_reads_are_the_last_to_give_up_their_cores() {
+        let are_spare = |cores: Cores, average_runnable| {
+            let (count, has_quota, next_count) = (28.0, false, Time::NEVER);
+            Cores {
+                count,
+                has_quota,
+                average_runnable,
+                next_count,
+                ..cores
+            }
+            .are_spare(Time(0))
+        };
+        let own = || Cores::for_spinning(Spinning::OnOwnCores).unwrap();
+        let both = |runnable| [own(), own().for_reads()].map(|it| are_spare(it, runnable));
+        assert_eq!(
+            [20.0, 28.0, 40.0].map(both),
+            [[true, true], [false, true], [false, false]]
+        );
     }
 
     #[test]

@@ -4,23 +4,44 @@
 //! long as on a core of its own (journal/upkeep.md).
 
 use rustix::process::{getpriority_process, setpriority_process};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use scatterback_protocol::Addr;
+use std::net::IpAddr;
 use std::process::Command;
 
 const NICENESS: i32 = 5;
+/// Left to itself, Linux queues a hundred nodes on one core while others have ten (journal/crowded-machine.md).
+const CORES: usize = 2;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 /// A thread that is woken normally pushes its waker off the core. When nodes far outnumber cores, a
 /// client or coordinator that writes to many of them is pushed off at every write. So a thread that
-/// yields, and those that it starts, wait their turn instead.
+/// yields, and those that it starts, wait their turn instead. They also keep to a few cores.
 pub struct Yielding {
     usual_niceness: i32,
+    /// Those that it may use, and those that it keeps to.
+    cores: Option<(CpuSet, CpuSet)>,
     is_on: bool,
 }
 
 impl Yielding {
-    /// For the calling thread.
-    pub fn begin() -> Yielding {
+    /// For the calling thread. Nodes whose addresses or ports follow each other share the cores evenly.
+    pub fn begin(addr: Addr) -> Yielding {
+        let host = match addr.ip() {
+            IpAddr::V4(ip) => ip.to_bits() as u16,
+            IpAddr::V6(ip) => ip.to_bits() as u16,
+        };
+        let seat = usize::from(host) + usize::from(addr.port());
+        let with_few = |all: CpuSet| {
+            let (ring, mut few) = (
+                (0..CpuSet::MAX_CPU).filter(|&it| all.is_set(it)).cycle(),
+                CpuSet::new(),
+            );
+            (ring.skip(seat % all.count() as usize).take(CORES)).for_each(|it| few.set(it));
+            (all, few)
+        };
         let mut it = Yielding {
+            cores: sched_getaffinity(None).ok().map(with_few),
             usual_niceness: getpriority_process(None).unwrap_or(0),
             is_on: false,
         };
@@ -42,6 +63,9 @@ impl Yielding {
         // SAFETY: the parameter outlives the call.
         unsafe { libc::sched_setscheduler(0, policy, &libc::sched_param { sched_priority: 0 }) };
         setpriority_process(None, niceness).ok();
+        if let Some((all, few)) = &self.cores {
+            sched_setaffinity(None, if is_on { few } else { all }).ok();
+        }
     }
 }
 
@@ -85,6 +109,18 @@ pub fn use_fixed_addresses(command: &mut Command) {
     };
 }
 
+/// The process gets a session of its own. Where Linux shares the cores between sessions, as it does outside control
+/// groups, a whole crowd then weighs no more than it does. That needs no privilege.
+#[expect(unsafe_code)]
+pub fn stand_apart(command: &mut Command) {
+    // SAFETY: the closure makes only a system call, which takes no pointers.
+    unsafe {
+        std::os::unix::process::CommandExt::pre_exec(command, || {
+            Ok(rustix::process::setsid().map(drop)?)
+        })
+    };
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -96,9 +132,10 @@ mod tests {
             let policy = stat.rsplit_once(')').unwrap().1.split_whitespace().nth(38);
             policy.unwrap().parse::<i32>().unwrap()
         };
-        let mut yielding = Yielding::begin();
-        assert_eq!(policy(), libc::SCHED_BATCH);
+        let cores = || sched_getaffinity(None).unwrap().count() as usize;
+        let (all, mut yielding) = (cores(), Yielding::begin(([127, 0, 0, 1], 7000).into()));
+        assert_eq!((policy(), cores()), (libc::SCHED_BATCH, all.min(CORES)));
         yielding.set(false);
-        assert_eq!(policy(), libc::SCHED_OTHER);
+        assert_eq!((policy(), cores()), (libc::SCHED_OTHER, all));
     }
 }

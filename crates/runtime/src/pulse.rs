@@ -11,6 +11,10 @@ use scatterback_protocol::{Addr, Time, Timing};
 use std::collections::HashMap;
 use std::io;
 use std::sync::mpsc::{Receiver, Sender, channel};
+use std::time::Duration;
+
+/// A thread that only answers needs no order before it is asked. This only keeps them from piling up.
+const ORDERS_WAIT_MAX: Duration = Duration::from_secs(30);
 
 /// The thread, as its driver holds it. It runs until the process ends.
 pub struct PulseThread {
@@ -20,10 +24,23 @@ pub struct PulseThread {
 }
 
 impl PulseThread {
-    pub fn start(socket: Datagrams, timing: Timing, results: Results) -> io::Result<PulseThread> {
+    /// One that `only_answers` sleeps until a datagram comes.
+    pub fn start(
+        socket: Datagrams,
+        (timing, only_answers): (Timing, bool),
+        results: Results,
+    ) -> io::Result<PulseThread> {
         let ((orders, their_orders), (their_calls, calls)) = (channel(), channel());
         let thread = std::thread::Builder::new().name("pulse".into());
-        thread.spawn(move || run(socket, timing, &their_orders, &their_calls, &results))?;
+        thread.spawn(move || {
+            run(
+                socket,
+                (timing, only_answers),
+                &their_orders,
+                &their_calls,
+                &results,
+            )
+        })?;
         Ok(PulseThread { orders, calls })
     }
 
@@ -39,7 +56,7 @@ impl PulseThread {
 
 fn run(
     mut socket: Datagrams,
-    timing: Timing,
+    (timing, only_answers): (Timing, bool),
     orders: &Receiver<PulseOrder>,
     calls: &Sender<Addr>,
     results: &Results,
@@ -78,6 +95,9 @@ fn run(
         if has_news {
             results.waker.wake().expect("an eventfd can be written");
         }
-        std::thread::sleep(pulse.due() - clock::now());
+        match only_answers {
+            true => socket.await_any(ORDERS_WAIT_MAX),
+            false => std::thread::sleep(pulse.due() - clock::now()),
+        }
     }
 }

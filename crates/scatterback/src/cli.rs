@@ -4,8 +4,9 @@
 mod flag_list;
 
 use crate::{
-    accept_loss, accept_time, certs, config, confirm_disks, drain, flags, following, generate,
-    local, logging, output, raise_level, server, snapshots, status, store_member, users,
+    accept_loss, accept_time, archive, certs, config, confirm_disks, drain, flags, following,
+    generate, local, logging, mirror, output, raise_level, server, snapshots, status, store_member,
+    users,
 };
 use clap::error::ErrorKind;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
@@ -61,10 +62,14 @@ enum Command {
     Drain(drain::Flags),
     /// Write the data of a running cluster to a folder, in Redis's RDB format
     Snapshot(snapshots::take::Flags),
-    /// Load a snapshot, or RDB files from Redis or Valkey, into a running cluster
-    Restore(snapshots::restore::Flags),
+    /// Keep a cluster's history in a folder, so that `restore --at` can go back to any second
+    Archive(archive::keep::Flags),
+    /// Load a snapshot, RDB files from Redis or Valkey, or a time of an archive into a running cluster
+    Restore(archive::rewind::RewindFlags),
     /// Copy a live Redis or Valkey into a cluster, follow its changes, and switch over
     Follow(following::Flags),
+    /// Keep a live copy of a cluster in another cluster, a Valkey or a Redis
+    Mirror(mirror::Flags),
     /// Give up a part of a dead node's data that is gone for good. Its keys stay refused until
     /// they are written again
     AcceptLoss(accept_loss::Flags),
@@ -163,8 +168,10 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Status(flags) => return status::run(&flags),
         Command::Drain(flags) => drain::run(&flags)?,
         Command::Snapshot(flags) => snapshots::take::run(&flags)?,
-        Command::Restore(flags) => snapshots::restore::run(&flags)?,
+        Command::Restore(flags) => archive::rewind::run(flags)?,
+        Command::Archive(flags) => archive::keep::run(&flags)?,
         Command::Follow(flags) => following::run(&flags)?,
+        Command::Mirror(flags) => mirror::run(&flags)?,
         Command::ConfirmDisks(flags) => confirm_disks::run(&flags)?,
         Command::AcceptLoss(flags) => accept_loss::run(&flags)?,
         Command::Torn(flags) => snapshots::torn::run(&flags)?,

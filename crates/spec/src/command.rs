@@ -1,6 +1,7 @@
 //! A row of the [table](crate::table), and what follows from its columns.
 
 use crate::effect::{Does, Doings, Effect, End, Item, Removes, Script, Trait};
+use crate::events::Tells;
 use crate::messages::Scope;
 use crate::sorting::Sorting;
 use crate::table::FAMILIES;
@@ -8,11 +9,14 @@ use crate::users::Role;
 use crate::words::NOT_AUTHENTICATED;
 use scatterback_protocol::trade::Removal;
 use scatterback_resp::errors::{CROSS_SLOT, Mistake, excerpt, wrong_arity};
-use scatterback_resp::shape::{Keys, Split, Timeout};
+use scatterback_resp::shape::{Keys, ONCE_PREFIX_ARGS, Split, Timeout};
 use scatterback_resp::slot::Slot;
 use scatterback_resp::words::{Args, Keyword};
 use std::fmt::Write;
 use std::sync::LazyLock;
+
+/// For a command that blocks, or is not about data. A node or a proxy goes through all its words while others wait.
+const ONE_TURN_ARGUMENTS_MAX: usize = 1 << 17;
 
 /// One row of the table: what a command looks like, what it does, and who may send it.
 #[derive(Clone, Copy)]
@@ -45,6 +49,7 @@ pub struct Command {
     /// If it publishes, subscribes or unsubscribes.
     pub scope: Option<Scope>,
     pub reach: Reach,
+    pub tells: Tells,
     removes: Option<Removes>,
     doings: Doings,
     traits: u16,
@@ -158,7 +163,20 @@ impl Command {
         if !command.subcommands.is_empty() {
             subcommand(args, command.subcommands)?;
         }
+        if args.len() > ONE_TURN_ARGUMENTS_MAX {
+            command.require_jobs(args)?;
+        }
         Ok(command)
+    }
+
+    #[cold]
+    fn require_jobs(&self, args: Args) -> Result<(), Mistake> {
+        let is_on_data = self.reach == Reach::Data && !self.may_block(args);
+        if is_on_data || self.is_script() || self.has(Trait::Carries) {
+            return Ok(());
+        }
+        let name = self.spelling();
+        Err(format!("ERR this '{name}' command may have {ONE_TURN_ARGUMENTS_MAX} arguments").into())
     }
 
     /// Whether these arguments name a command, and one of its subcommands if it has such.
@@ -173,6 +191,38 @@ impl Command {
     /// The first word of its usage, in lower case.
     pub fn name(&self) -> Keyword {
         self.name
+    }
+
+    pub(crate) fn spelling(&self) -> &str {
+        self.name.as_str()
+    }
+
+    /// What it wraps, if it is `ONCE` and that is a command. Otherwise itself.
+    #[inline]
+    pub fn unwrapped<'a>(&self, args: Args<'a>) -> (&Command, Args<'a>) {
+        let wrapped = args
+            .get(ONCE_PREFIX_ARGS..)
+            .filter(|_| self.keys == Keys::Wrapped);
+        wrapped
+            .and_then(|it| Some((Command::find(it).ok()?, it)))
+            .unwrap_or((self, args))
+    }
+
+    /// The alternatives of its usage, without its name.
+    pub fn forms(&self) -> impl Iterator<Item = &'static str> {
+        let (mut depth, mut last) = (0, ' ');
+        let is_between_forms = move |letter| {
+            depth +=
+                i32::from(matches!(letter, '[' | '<')) - i32::from(matches!(letter, ']' | '>'));
+            std::mem::replace(&mut last, letter) == ' ' && letter == '|' && depth == 0
+        };
+        let (_, forms) = self.usage.split_once(' ').unwrap_or_default();
+        let optional = forms.strip_prefix('[').and_then(|it| it.strip_suffix(']'));
+        optional
+            .filter(|_| self.arity == -1)
+            .unwrap_or(forms)
+            .split(is_between_forms)
+            .map(str::trim)
     }
 
     /// The keys among these arguments, of which the first is the command's name.
@@ -335,6 +385,7 @@ setters! {
     of(scope: Scope) { scope: Some(scope), flags: &["pubsub"] }
     removing(removes: Removes) { removes: Some(removes) }
     doing(doings: Doings) { doings }
+    telling(tells: Tells) { tells }
     is(traits: &[Trait]) { traits: mask_of(traits) }
 }
 
@@ -394,6 +445,7 @@ pub(crate) const fn read(arity: i8, keys: Keys, usage: &'static str) -> Command 
         script: None,
         scope: None,
         reach: Reach::Data,
+        tells: Tells::Name,
         removes: None,
         doings: &[],
         traits: 0,

@@ -114,6 +114,8 @@ pub enum Trait {
     /// It is about all keys, which a node takes to mean all of its own.
     OnAllKeys,
     LogsIn,
+    /// Another command can be among its arguments.
+    Carries,
     /// A proxy does not pass it on.
     Internal,
 }

@@ -7,11 +7,12 @@ use scatterback_resp::words::{Args, Keyword, parse_integer};
 
 const NAME_BYTES_MAX: usize = 256;
 
-/// One of its options. Each takes effect before the next is looked at.
-pub enum Wish<'a> {
-    Name(&'a [u8]),
+/// Of several options of one kind, the last counts.
+#[derive(Default)]
+pub struct Wishes<'a> {
+    pub name: Option<&'a [u8]>,
     /// The user and the password.
-    Login(&'a [u8], &'a [u8]),
+    pub login: Option<(&'a [u8], &'a [u8])>,
 }
 
 /// Whether the client speaks RESP3 from now on, and its options.
@@ -24,17 +25,24 @@ pub fn parse(args: Args<'_>, is_resp3: bool) -> Result<(bool, Args<'_>), &'stati
     }
 }
 
-pub fn next_wish<'a>(options: &mut Args<'a>) -> Result<Option<Wish<'a>>, Mistake> {
-    let Some(option) = options.split_off_first() else {
-        return Ok(None);
-    };
-    let wish;
-    (wish, *options) = match (Keyword::new(option).as_str(), *options) {
-        ("setname", [name, rest @ ..]) => (Wish::Name(checked_name(name)?), rest),
-        ("auth", [user, password, rest @ ..]) => (Wish::Login(user, password), rest),
-        _ => return Err(format!("ERR Syntax error in HELLO option '{}'", excerpt(option)).into()),
-    };
-    Ok(Some(wish))
+pub fn wishes(mut options: Args<'_>) -> Result<Wishes<'_>, Mistake> {
+    let mut wishes = Wishes::default();
+    while let Some(option) = options.split_off_first() {
+        match (Keyword::new(option).as_str(), options) {
+            ("setname", [name, rest @ ..]) => {
+                (wishes.name, options) = (Some(checked_name(name)?), rest)
+            }
+            ("auth", [user, password, rest @ ..]) => {
+                (wishes.login, options) = (Some((*user, *password)), rest)
+            }
+            _ => {
+                return Err(
+                    format!("ERR Syntax error in HELLO option '{}'", excerpt(option)).into(),
+                );
+            }
+        }
+    }
+    Ok(wishes)
 }
 
 pub fn answer(id: u64, mode: &str, reply: &mut Reply) {

@@ -4,6 +4,7 @@ use crate::command::{Command, Reach, read, write};
 use crate::effect::{
     Does::*, Doings, Effect::*, End::*, Fields::*, Item, Removes::*, Script::*, Trait::*,
 };
+use crate::events::{Tells::*, of_lmove, of_mpop, of_xgroup, of_zadd};
 use crate::messages::Scope::*;
 use scatterback_resp::shape::Keys::{self, All, Counted, First, FirstTwo, NumKeys, Pairs};
 use scatterback_resp::shape::{Split, Timeout};
@@ -19,28 +20,28 @@ const ACTS: Doings = &[(Acts, &[])];
 macro_rules! with_table { ($reader:ident) => { $reader! {
     "Strings" {
         Data(strings::append) => write(3, First, Adds, "APPEND key value"),
-        Data(strings::add, -1) => write(2, First, Adds, "DECR key").is(&[Plain]),
-        Data(strings::decrby) => write(3, First, Adds, "DECRBY key decrement").is(&[Plain]),
+        Data(strings::add, -1) => write(2, First, Adds, "DECR key").telling(As("incrby")).is(&[Plain]),
+        Data(strings::decrby) => write(3, First, Adds, "DECRBY key decrement").telling(As("incrby")).is(&[Plain]),
         Data(strings::delifeq) => write(3, First, Deletes, "DELIFEQ key value"),
         Data(strings::get) => read(2, First, "GET key"),
         Data(strings::getdel) => write(2, First, Deletes, "GETDEL key"),
-        Data(strings::getex) => write(-2, First, Expires, "GETEX key [EX s | PX ms | EXAT unix-s | PXAT unix-ms | PERSIST]"),
+        Data(strings::getex) => write(-2, First, Expires, "GETEX key [EX s | PX ms | EXAT unix-s | PXAT unix-ms | PERSIST]").telling(Lifetime),
         Data(strings::getrange) => read(4, First, "GETRANGE key start end"),
-        Data(strings::getset) => write(3, First, Replaces, "GETSET key value"),
-        Data(strings::add, 1) => write(2, First, Adds, "INCR key").is(&[Plain]),
+        Data(strings::getset) => write(3, First, Replaces, "GETSET key value").telling(Value),
+        Data(strings::add, 1) => write(2, First, Adds, "INCR key").telling(As("incrby")).is(&[Plain]),
         Data(strings::incrby) => write(3, First, Adds, "INCRBY key increment").is(&[Plain]),
         Data(strings::incrbyfloat) => write(3, First, Adds, "INCRBYFLOAT key increment").is(&[Plain]),
         Data(lcs::lcs) => read(-3, FirstTwo, "LCS key1 key2 [LEN] [IDX] [MINMATCHLEN length] [WITHMATCHLEN]"),
         Data(strings::mget) => read(-2, All, "MGET key [key ...]").split(Split::Values),
-        Data(strings::mset) => write(-3, Pairs, Replaces, "MSET key value [key value ...]").is(&[Blind]),
+        Data(strings::mset) => write(-3, Pairs, Replaces, "MSET key value [key value ...]").telling(Value).is(&[Blind]),
         Data(strings::msetex) => write(-4, Counted, Replaces,
-            "MSETEX count key value [key value ...] [NX | XX] [EX s | PX ms | EXAT unix-s | PXAT unix-ms | KEEPTTL]"),
-        Data(strings::msetnx) => write(-3, Pairs, Replaces, "MSETNX key value [key value ...]"),
-        Data(strings::set_expiring, Unit::Milliseconds) => write(4, First, Replaces, "PSETEX key ms value").is(&[Blind]),
+            "MSETEX count key value [key value ...] [NX | XX] [EX s | PX ms | EXAT unix-s | PXAT unix-ms | KEEPTTL]").telling(Value),
+        Data(strings::msetnx) => write(-3, Pairs, Replaces, "MSETNX key value [key value ...]").telling(Value),
+        Data(strings::set_expiring, Unit::Milliseconds) => write(4, First, Replaces, "PSETEX key ms value").telling(Value).is(&[Blind]),
         Data(strings::set) => write(-3, First, Replaces,
-            "SET key value [NX | XX | IFEQ old] [GET] [EX s | PX ms | EXAT unix-s | PXAT unix-ms | KEEPTTL]").is(&[Plain, Blind]),
-        Data(strings::set_expiring, Unit::Seconds) => write(4, First, Replaces, "SETEX key seconds value").is(&[Blind]),
-        Data(strings::setnx) => write(3, First, Replaces, "SETNX key value"),
+            "SET key value [NX | XX | IFEQ old] [GET] [EX s | PX ms | EXAT unix-s | PXAT unix-ms | KEEPTTL]").telling(Value).is(&[Plain, Blind]),
+        Data(strings::set_expiring, Unit::Seconds) => write(4, First, Replaces, "SETEX key seconds value").telling(Value).is(&[Blind]),
+        Data(strings::setnx) => write(3, First, Replaces, "SETNX key value").telling(Value),
         Data(strings::setrange) => write(4, First, Changes, "SETRANGE key offset value"),
         Data(strings::strlen) => read(2, First, "STRLEN key"),
         Data(strings::getrange) => read(4, First, "SUBSTR key start end"),
@@ -48,9 +49,9 @@ macro_rules! with_table { ($reader:ident) => { $reader! {
     "Bits" {
         Data(bits::bitcount) => read(-2, First, "BITCOUNT key [start [end [BYTE | BIT]]]"),
         Data(bits::bitfield) => write(-2, First, MaySet,
-            "BITFIELD key [GET type offset | SET type offset value | INCRBY type offset increment | OVERFLOW WRAP|SAT|FAIL ...]"),
+            "BITFIELD key [GET type offset | SET type offset value | INCRBY type offset increment | OVERFLOW WRAP|SAT|FAIL ...]").telling(As("setbit")),
         Data(bits::bitfield_ro) => read(-2, First, "BITFIELD_RO key [GET type offset ...]"),
-        Data(bits::bitop) => write(-4, Keys::AllButFirst, Stores, "BITOP AND|OR|XOR|NOT destination key [key ...]").is(&[IntoFirst]),
+        Data(bits::bitop) => write(-4, Keys::AllButFirst, Stores, "BITOP AND|OR|XOR|NOT destination key [key ...]").telling(As("set")).is(&[IntoFirst]),
         Data(bits::bitpos) => read(-3, First, "BITPOS key bit [start [end [BYTE | BIT]]]"),
         Data(bits::getbit) => read(3, First, "GETBIT key offset"),
         Data(bits::setbit) => write(4, First, Changes, "SETBIT key offset bit"),
@@ -58,64 +59,64 @@ macro_rules! with_table { ($reader:ident) => { $reader! {
     "Hashes" {
         Data(hashes::hdel) => write(-3, First, Sets(From(2, 1)), "HDEL key field [field ...]").is(&[Plain]).seeking(Item::Second),
         Data(hashes::hexists) => read(3, First, "HEXISTS key field").seeking(Item::Second),
-        Data(field_expiry::set_deadlines, Unit::Seconds) => write(-6, First, Sets(AfterCount(1)), "HEXPIRE key seconds [NX | XX | GT | LT] FIELDS count field [field ...]").seeking(Item::Last),
-        Data(field_expiry::set_deadlines, Unit::UnixSeconds) => write(-6, First, Sets(AfterCount(1)), "HEXPIREAT key unix-s [NX | XX | GT | LT] FIELDS count field [field ...]"),
+        Data(field_expiry::set_deadlines, Unit::Seconds) => write(-6, First, Sets(AfterCount(1)), "HEXPIRE key seconds [NX | XX | GT | LT] FIELDS count field [field ...]").telling(Noted).seeking(Item::Last),
+        Data(field_expiry::set_deadlines, Unit::UnixSeconds) => write(-6, First, Sets(AfterCount(1)), "HEXPIREAT key unix-s [NX | XX | GT | LT] FIELDS count field [field ...]").telling(Noted),
         Data(field_expiry::get_deadlines, Unit::UnixSeconds) => read(-5, First, "HEXPIRETIME key FIELDS count field [field ...]"),
         Data(hashes::hget) => read(3, First, "HGET key field").seeking(Item::Second),
         Data(hashes::hgetall) => read(2, First, "HGETALL key"),
-        Data(hashes::hgetdel) => write(-5, First, Sets(AfterCount(1)), "HGETDEL key FIELDS count field [field ...]"),
+        Data(hashes::hgetdel) => write(-5, First, Sets(AfterCount(1)), "HGETDEL key FIELDS count field [field ...]").telling(As("hdel")),
         Data(field_expiry::hgetex) => write(-5, First, Takes,
-            "HGETEX key [EX s | PX ms | EXAT unix-s | PXAT unix-ms | PERSIST] FIELDS count field [field ...]").seeking(Item::Last),
+            "HGETEX key [EX s | PX ms | EXAT unix-s | PXAT unix-ms | PERSIST] FIELDS count field [field ...]").telling(Noted).seeking(Item::Last),
         Data(hashes::hincrby) => write(4, First, Counts(At(2)), "HINCRBY key field increment").is(&[Plain]).seeking(Item::Second),
         Data(hashes::hincrbyfloat) => write(4, First, Counts(At(2)), "HINCRBYFLOAT key field increment").is(&[Plain]).seeking(Item::Second),
         Data(hashes::hkeys) => read(2, First, "HKEYS key"),
         Data(hashes::hlen) => read(2, First, "HLEN key"),
         Data(hashes::hmget) => read(-3, First, "HMGET key field [field ...]"),
-        Data(hashes::hmset) => write(-4, First, Sets(From(2, 2)), "HMSET key field value [field value ...]").is(&[Plain]),
-        Data(field_expiry::hpersist) => write(-5, First, Sets(AfterCount(1)), "HPERSIST key FIELDS count field [field ...]"),
-        Data(field_expiry::set_deadlines, Unit::Milliseconds) => write(-6, First, Sets(AfterCount(1)), "HPEXPIRE key ms [NX | XX | GT | LT] FIELDS count field [field ...]").seeking(Item::Last),
-        Data(field_expiry::set_deadlines, Unit::UnixMilliseconds) => write(-6, First, Sets(AfterCount(1)), "HPEXPIREAT key unix-ms [NX | XX | GT | LT] FIELDS count field [field ...]"),
+        Data(hashes::hmset) => write(-4, First, Sets(From(2, 2)), "HMSET key field value [field value ...]").telling(As("hset")).is(&[Plain]),
+        Data(field_expiry::hpersist) => write(-5, First, Sets(AfterCount(1)), "HPERSIST key FIELDS count field [field ...]").telling(Noted),
+        Data(field_expiry::set_deadlines, Unit::Milliseconds) => write(-6, First, Sets(AfterCount(1)), "HPEXPIRE key ms [NX | XX | GT | LT] FIELDS count field [field ...]").telling(Noted).seeking(Item::Last),
+        Data(field_expiry::set_deadlines, Unit::UnixMilliseconds) => write(-6, First, Sets(AfterCount(1)), "HPEXPIREAT key unix-ms [NX | XX | GT | LT] FIELDS count field [field ...]").telling(Noted),
         Data(field_expiry::get_deadlines, Unit::UnixMilliseconds) => read(-5, First, "HPEXPIRETIME key FIELDS count field [field ...]"),
         Data(field_expiry::get_deadlines, Unit::Milliseconds) => read(-5, First, "HPTTL key FIELDS count field [field ...]").seeking(Item::Last),
         Data(hashes::hrandfield) => read(-2, First, "HRANDFIELD key [count [WITHVALUES]]"),
         Data(hashes::hscan) => read(-3, First, "HSCAN key cursor [MATCH pattern] [COUNT count] [NOVALUES]"),
         Data(hashes::hset) => write(-4, First, Sets(From(2, 2)), "HSET key field value [field value ...]").is(&[Plain]).seeking(Item::Second),
         Data(field_expiry::hsetex) => write(-6, First, Sets(AfterCount(2)),
-            "HSETEX key [NX | XX] [FNX | FXX] [EX s | PX ms | EXAT unix-s | PXAT unix-ms | KEEPTTL] FIELDS count field value [field value ...]"),
-        Data(hashes::hsetnx) => write(4, First, Counts(At(2)), "HSETNX key field value").is(&[Plain]).seeking(Item::Second),
+            "HSETEX key [NX | XX] [FNX | FXX] [EX s | PX ms | EXAT unix-s | PXAT unix-ms | KEEPTTL] FIELDS count field value [field value ...]").telling(Noted),
+        Data(hashes::hsetnx) => write(4, First, Counts(At(2)), "HSETNX key field value").telling(As("hset")).is(&[Plain]).seeking(Item::Second),
         Data(hashes::hstrlen) => read(3, First, "HSTRLEN key field"),
         Data(field_expiry::get_deadlines, Unit::Seconds) => read(-5, First, "HTTL key FIELDS count field [field ...]").seeking(Item::Last),
         Data(hashes::hvals) => read(2, First, "HVALS key"),
     }
     "Lists" {
         Data(lists::blmove) => write(6, FirstTwo, Takes,
-            "BLMOVE source destination <LEFT | RIGHT> <LEFT | RIGHT> timeout").blocking(Timeout::LastSeconds)
+            "BLMOVE source destination <LEFT | RIGHT> <LEFT | RIGHT> timeout").telling(Both(of_lmove)).blocking(Timeout::LastSeconds)
             .split(Split::Move).is(&[IntoLast]).at(AfterKeys),
         Data(lists::blmpop) => write(-5, Keys::NumKeys(2), Takes,
-            "BLMPOP timeout numkeys key [key ...] <LEFT | RIGHT> [COUNT count]").blocking(Timeout::FirstSeconds).at(AfterKeys),
-        Data(lists::pop_or_block, End::Front) => write(-3, Keys::AllButLast, Takes, "BLPOP key [key ...] timeout").blocking(Timeout::LastSeconds)
+            "BLMPOP timeout numkeys key [key ...] <LEFT | RIGHT> [COUNT count]").telling(By(of_mpop)).blocking(Timeout::FirstSeconds).at(AfterKeys),
+        Data(lists::pop_or_block, End::Front) => write(-3, Keys::AllButLast, Takes, "BLPOP key [key ...] timeout").telling(As("lpop")).blocking(Timeout::LastSeconds)
             .split(Split::PopFirst).at(Left),
-        Data(lists::pop_or_block, End::Back) => write(-3, Keys::AllButLast, Takes, "BRPOP key [key ...] timeout").blocking(Timeout::LastSeconds)
+        Data(lists::pop_or_block, End::Back) => write(-3, Keys::AllButLast, Takes, "BRPOP key [key ...] timeout").telling(As("rpop")).blocking(Timeout::LastSeconds)
             .split(Split::PopFirst).at(Right),
-        Data(lists::brpoplpush) => write(4, FirstTwo, Takes, "BRPOPLPUSH source destination timeout").blocking(Timeout::LastSeconds)
+        Data(lists::brpoplpush) => write(4, FirstTwo, Takes, "BRPOPLPUSH source destination timeout").telling(Both(|_| ["rpop", "lpush"])).blocking(Timeout::LastSeconds)
             .split(Split::Move).is(&[IntoLast]).at(Right),
         Data(lists::lindex) => read(3, First, "LINDEX key index"),
         Data(lists::linsert) => write(5, First, Takes, "LINSERT key <BEFORE | AFTER> pivot element"),
         Data(collections::reply_with_length, Type::List) => read(2, First, "LLEN key"),
-        Data(lists::lmove) => write(5, FirstTwo, Takes, "LMOVE source destination <LEFT | RIGHT> <LEFT | RIGHT>").split(Split::Move).is(&[IntoLast]).removing(Consumes),
-        Data(lists::lmpop) => write(-4, Keys::NumKeys(1), Takes, "LMPOP numkeys key [key ...] <LEFT | RIGHT> [COUNT count]").removing(Consumes),
+        Data(lists::lmove) => write(5, FirstTwo, Takes, "LMOVE source destination <LEFT | RIGHT> <LEFT | RIGHT>").telling(Both(of_lmove)).split(Split::Move).is(&[IntoLast]).removing(Consumes),
+        Data(lists::lmpop) => write(-4, Keys::NumKeys(1), Takes, "LMPOP numkeys key [key ...] <LEFT | RIGHT> [COUNT count]").telling(By(of_mpop)).removing(Consumes),
         Data(lists::pop, End::Front) => write(-2, First, Takes, "LPOP key [count]").removing(Consumes),
         Data(lists::lpos) => read(-3, First, "LPOS key element [RANK rank] [COUNT count] [MAXLEN length]"),
         Data(lists::lpush) => write(-3, First, Adds, "LPUSH key element [element ...]").is(&[Plain]).at(Left),
-        Data(lists::lpushx) => write(-3, First, Adds, "LPUSHX key element [element ...]").is(&[Plain]),
+        Data(lists::lpushx) => write(-3, First, Adds, "LPUSHX key element [element ...]").telling(As("lpush")).is(&[Plain]),
         Data(lists::lrange) => read(4, First, "LRANGE key start stop"),
         Data(lists::lrem) => write(4, First, Changes, "LREM key count element").removing(Discards),
         Data(lists::lset) => write(4, First, Changes, "LSET key index element").removing(Discards),
         Data(lists::ltrim) => write(4, First, Changes, "LTRIM key start stop").removing(Discards),
         Data(lists::pop, End::Back) => write(-2, First, Takes, "RPOP key [count]").removing(Consumes),
-        Data(lists::rpoplpush) => write(3, FirstTwo, Takes, "RPOPLPUSH source destination").split(Split::Move).is(&[IntoLast]).removing(Consumes),
+        Data(lists::rpoplpush) => write(3, FirstTwo, Takes, "RPOPLPUSH source destination").telling(Both(|_| ["rpop", "lpush"])).split(Split::Move).is(&[IntoLast]).removing(Consumes),
         Data(lists::rpush) => write(-3, First, Adds, "RPUSH key element [element ...]").is(&[Plain]).at(Right),
-        Data(lists::rpushx) => write(-3, First, Adds, "RPUSHX key element [element ...]").is(&[Plain]),
+        Data(lists::rpushx) => write(-3, First, Adds, "RPUSHX key element [element ...]").telling(As("rpush")).is(&[Plain]),
     }
     "Sets" {
         Data(sets::sadd) => write(-3, First, Sets(From(2, 1)), "SADD key member [member ...]").is(&[Plain]).seeking(Item::Second),
@@ -128,7 +129,7 @@ macro_rules! with_table { ($reader:ident) => { $reader! {
         Data(sets::sismember) => read(3, First, "SISMEMBER key member").seeking(Item::Second),
         Data(sets::smembers) => read(2, First, "SMEMBERS key"),
         Data(sets::smismember) => read(-3, First, "SMISMEMBER key member [member ...]"),
-        Data(sets::smove) => write(4, FirstTwo, Sets(At(3)), "SMOVE source destination member").is(&[IntoLast]),
+        Data(sets::smove) => write(4, FirstTwo, Sets(At(3)), "SMOVE source destination member").telling(Both(|_| ["srem", "sadd"])).is(&[IntoLast]),
         Data(sets::spop) => write(-2, First, Takes, "SPOP key [count]"),
         Data(sets::srandmember) => read(-2, First, "SRANDMEMBER key [count]"),
         Data(collections::remove_named, Type::Set) => write(-3, First, Sets(From(2, 1)), "SREM key member [member ...]").is(&[Plain]).seeking(Item::Second),
@@ -138,24 +139,24 @@ macro_rules! with_table { ($reader:ident) => { $reader! {
     }
     "Sorted sets" {
         Data(sorted_sets::bzmpop) => write(-5, Keys::NumKeys(2), Takes,
-            "BZMPOP timeout numkeys key [key ...] <MIN | MAX> [COUNT count]").blocking(Timeout::FirstSeconds).at(Scores),
+            "BZMPOP timeout numkeys key [key ...] <MIN | MAX> [COUNT count]").telling(By(of_mpop)).blocking(Timeout::FirstSeconds).at(Scores),
         Data(sorted_sets::pop_or_block, End::Back) => write(-3, Keys::AllButLast, Takes,
-            "BZPOPMAX key [key ...] timeout").blocking(Timeout::LastSeconds).at(Scores),
+            "BZPOPMAX key [key ...] timeout").telling(As("zpopmax")).blocking(Timeout::LastSeconds).at(Scores),
         Data(sorted_sets::pop_or_block, End::Front) => write(-3, Keys::AllButLast, Takes,
-            "BZPOPMIN key [key ...] timeout").blocking(Timeout::LastSeconds).at(Scores),
-        Data(sorted_sets::zadd) => write(-4, First, Sets(AfterOptions(2)), "ZADD key [NX | XX] [GT | LT] [CH] [INCR] score member [score member ...]").is(&[Plain]).seeking(Item::Scored),
+            "BZPOPMIN key [key ...] timeout").telling(As("zpopmin")).blocking(Timeout::LastSeconds).at(Scores),
+        Data(sorted_sets::zadd) => write(-4, First, Sets(AfterOptions(2)), "ZADD key [NX | XX] [GT | LT] [CH] [INCR] score member [score member ...]").telling(By(of_zadd)).is(&[Plain]).seeking(Item::Scored),
         Data(collections::reply_with_length, Type::SortedSet) => read(2, First, "ZCARD key"),
         Data(ranges::count, By::Score) => read(4, First, "ZCOUNT key min max"),
         Data(algebra::of_sorted_sets, Operation::Difference, Use::Reply) => read(-3, Keys::NumKeys(1), "ZDIFF numkeys key [key ...] [WITHSCORES]"),
         Data(algebra::of_sorted_sets, Operation::Difference, Use::Store) => write(-4, Keys::FirstAndNumKeys, Stores, "ZDIFFSTORE destination numkeys key [key ...]").is(&[IntoFirst]),
-        Data(sorted_sets::zincrby) => write(4, First, Counts(At(3)), "ZINCRBY key increment member").is(&[Plain]).seeking(Item::RankOfLast),
+        Data(sorted_sets::zincrby) => write(4, First, Counts(At(3)), "ZINCRBY key increment member").telling(As("zincr")).is(&[Plain]).seeking(Item::RankOfLast),
         Data(algebra::of_sorted_sets, Operation::Intersection, Use::Reply) => read(-3, Keys::NumKeys(1),
             "ZINTER numkeys key [key ...] [WEIGHTS weight [weight ...]] [AGGREGATE <SUM | MIN | MAX>] [WITHSCORES]"),
         Data(algebra::of_sorted_sets, Operation::Intersection, Use::Count) => read(-3, Keys::NumKeys(1), "ZINTERCARD numkeys key [key ...] [LIMIT limit]"),
         Data(algebra::of_sorted_sets, Operation::Intersection, Use::Store) => write(-4, Keys::FirstAndNumKeys, Stores,
             "ZINTERSTORE destination numkeys key [key ...] [WEIGHTS weight [weight ...]] [AGGREGATE <SUM | MIN | MAX>]").is(&[IntoFirst]),
         Data(ranges::count, By::Name) => read(4, First, "ZLEXCOUNT key min max"),
-        Data(sorted_sets::zmpop) => write(-4, Keys::NumKeys(1), Takes, "ZMPOP numkeys key [key ...] <MIN | MAX> [COUNT count]").removing(Consumes),
+        Data(sorted_sets::zmpop) => write(-4, Keys::NumKeys(1), Takes, "ZMPOP numkeys key [key ...] <MIN | MAX> [COUNT count]").telling(By(of_mpop)).removing(Consumes),
         Data(sorted_sets::zmscore) => read(-3, First, "ZMSCORE key member [member ...]"),
         Data(sorted_sets::pop, End::Back) => write(-2, First, Takes, "ZPOPMAX key [count]").removing(Consumes),
         Data(sorted_sets::pop, End::Front) => write(-2, First, Takes, "ZPOPMIN key [count]").removing(Consumes),
@@ -195,35 +196,35 @@ macro_rules! with_table { ($reader:ident) => { $reader! {
         Data(streams::xtrim) => write(-4, First, Changes, "XTRIM key <MAXLEN | MINID> [= | ~] threshold [LIMIT count]").removing(Consumes),
     }
     "Consumer groups" {
-        Data(deliveries::xack) => write(-4, First, Sets(From(3, 1)), "XACK key group id [id ...]").is(&[Plain]),
-        Data(deliveries::xautoclaim) => write(-6, First, Takes, "XAUTOCLAIM key group consumer idle-ms id [COUNT count] [JUSTID]"),
+        Data(deliveries::xack) => write(-4, First, Sets(From(3, 1)), "XACK key group id [id ...]").telling(Noted).is(&[Plain]),
+        Data(deliveries::xautoclaim) => write(-6, First, Takes, "XAUTOCLAIM key group consumer idle-ms id [COUNT count] [JUSTID]").telling(Noted),
         Data(deliveries::xclaim) => write(-6, First, Takes,
-            "XCLAIM key group consumer idle-ms id [id ...] [IDLE ms] [TIME unix-ms] [RETRYCOUNT count] [FORCE] [JUSTID] [LASTID id]"),
+            "XCLAIM key group consumer idle-ms id [id ...] [IDLE ms] [TIME unix-ms] [RETRYCOUNT count] [FORCE] [JUSTID] [LASTID id]").telling(Noted),
         Data(groups::xgroup) => write(-2, Keys::Second, Changes,
-            "XGROUP CREATE key group <id | $> [MKSTREAM] [ENTRIESREAD count] | SETID key group <id | $> [ENTRIESREAD count] | DESTROY key group | CREATECONSUMER key group consumer | DELCONSUMER key group consumer")
+            "XGROUP CREATE key group <id | $> [MKSTREAM] [ENTRIESREAD count] | SETID key group <id | $> [ENTRIESREAD count] | DESTROY key group | CREATECONSUMER key group consumer | DELCONSUMER key group consumer").telling(By(of_xgroup))
             .with(&[("create", -5), ("setid", -5), ("destroy", 4), ("createconsumer", 5), ("delconsumer", 5), ("help", 2)]),
         Data(reports::xinfo) => read(-2, Keys::Second, "XINFO STREAM key [FULL [COUNT count]] | GROUPS key | CONSUMERS key group")
             .with(&[("consumers", 4), ("groups", 3), ("help", 2), ("stream", -3)]),
         Data(reports::xpending) => read(-3, First, "XPENDING key group [[IDLE idle-ms] start end count [consumer]]"),
         Data(deliveries::xreadgroup) => write(-7, Keys::Streams, Takes,
-            "XREADGROUP GROUP group consumer [COUNT count] [BLOCK ms] [NOACK] STREAMS key [key ...] id [id ...]").blocking(Timeout::BlockOptionMs).at(Stream),
+            "XREADGROUP GROUP group consumer [COUNT count] [BLOCK ms] [NOACK] STREAMS key [key ...] id [id ...]").telling(Noted).blocking(Timeout::BlockOptionMs).at(Stream),
     }
     "HyperLogLog" {
         Data(hyperloglog::pfadd) => write(-2, First, Adds, "PFADD key [element ...]").is(&[Plain]),
         Data(hyperloglog::pfcount) => read(-2, All, "PFCOUNT key [key ...]"),
-        Data(hyperloglog::pfmerge) => write(-2, All, Takes, "PFMERGE destination [key ...]").is(&[IntoFirst]),
+        Data(hyperloglog::pfmerge) => write(-2, All, Takes, "PFMERGE destination [key ...]").telling(As("pfadd")).is(&[IntoFirst]),
     }
     "Geo" {
-        Data(geo::geoadd) => write(-5, First, Sets(AfterOptions(3)), "GEOADD key [NX | XX] [CH] longitude latitude member [longitude latitude member ...]").is(&[Plain]),
+        Data(geo::geoadd) => write(-5, First, Sets(AfterOptions(3)), "GEOADD key [NX | XX] [CH] longitude latitude member [longitude latitude member ...]").telling(As("zadd")).is(&[Plain]),
         Data(geo::geodist) => read(-4, First, "GEODIST key member member [M | KM | FT | MI]"),
         Data(geo::geohash) => read(-2, First, "GEOHASH key [member ...]"),
         Data(geo::geopos) => read(-2, First, "GEOPOS key [member ...]"),
         Data(geo::search::georadius) => write(-6, Keys::FirstAndStoreFrom(6), Stores,
-            "GEORADIUS key longitude latitude radius <M | KM | FT | MI> [WITHCOORD] [WITHDIST] [WITHHASH] [COUNT count [ANY]] [ASC | DESC] [STORE destination | STOREDIST destination]").is(&[IntoLast]),
+            "GEORADIUS key longitude latitude radius <M | KM | FT | MI> [WITHCOORD] [WITHDIST] [WITHHASH] [COUNT count [ANY]] [ASC | DESC] [STORE destination | STOREDIST destination]").telling(As("georadiusstore")).is(&[IntoLast]),
         Data(geo::search::georadius_ro) => read(-6, First,
             "GEORADIUS_RO key longitude latitude radius <M | KM | FT | MI> [WITHCOORD] [WITHDIST] [WITHHASH] [COUNT count [ANY]] [ASC | DESC]"),
         Data(geo::search::georadiusbymember) => write(-5, Keys::FirstAndStoreFrom(5), Stores,
-            "GEORADIUSBYMEMBER key member radius <M | KM | FT | MI> [WITHCOORD] [WITHDIST] [WITHHASH] [COUNT count [ANY]] [ASC | DESC] [STORE destination | STOREDIST destination]").is(&[IntoLast]),
+            "GEORADIUSBYMEMBER key member radius <M | KM | FT | MI> [WITHCOORD] [WITHDIST] [WITHHASH] [COUNT count [ANY]] [ASC | DESC] [STORE destination | STOREDIST destination]").telling(As("georadiusstore")).is(&[IntoLast]),
         Data(geo::search::georadiusbymember_ro) => read(-5, First,
             "GEORADIUSBYMEMBER_RO key member radius <M | KM | FT | MI> [WITHCOORD] [WITHDIST] [WITHHASH] [COUNT count [ANY]] [ASC | DESC]"),
         Data(geo::search::geosearch) => read(-7, First,
@@ -232,32 +233,32 @@ macro_rules! with_table { ($reader:ident) => { $reader! {
             "GEOSEARCHSTORE destination source <<FROMMEMBER member | FROMLONLAT longitude latitude> <BYRADIUS radius | BYBOX width height> <M | KM | FT | MI> | BYPOLYGON count longitude latitude [longitude latitude ...]> [COUNT count [ANY]] [ASC | DESC] [STOREDIST]").is(&[IntoFirst]),
     }
     "Keys" {
-        Data(keys::copy) => write(-3, FirstTwo, Replaces, "COPY source destination [DB 0] [REPLACE]").is(&[IntoLast]),
+        Data(keys::copy) => write(-3, FirstTwo, Replaces, "COPY source destination [DB 0] [REPLACE]").telling(As("copy_to")).is(&[IntoLast]),
         Data(keys::del) => write(-2, All, Deletes, "DEL key [key ...]").split(Split::Sum).is(&[Blind]),
         Data(dump::dump) => read(2, First, "DUMP key"),
         Data(keys::exists) => read(-2, All, "EXISTS key [key ...]").split(Split::Sum).is(&[Blind]),
         Data(scars::iftorn) => read(2, First, "IFTORN key"),
         Data(dump::memory) => read(-2, Keys::Second, "MEMORY USAGE key [SAMPLES count]").with(&[("help", 2), ("usage", -3)]),
-        Data(dump::object) => read(-2, Keys::Second, "OBJECT ENCODING key | REFCOUNT key").with(&[("encoding", 3), ("freq", 3), ("help", 2), ("idletime", 3), ("refcount", 3)]),
-        Data(keys::rename) => write(3, FirstTwo, Replaces, "RENAME key new-key"),
-        Data(keys::renamenx) => write(3, FirstTwo, Replaces, "RENAMENX key new-key"),
+        Node(culprits::object) => read(-2, Keys::Second, "OBJECT ENCODING key | FREQ key | REFCOUNT key").with(&[("encoding", 3), ("freq", 3), ("help", 2), ("idletime", 3), ("refcount", 3)]),
+        Data(keys::rename) => write(3, FirstTwo, Replaces, "RENAME key new-key").telling(Renaming),
+        Data(keys::renamenx) => write(3, FirstTwo, Replaces, "RENAMENX key new-key").telling(Renaming),
         Data(sort::sort) => write(-2, Keys::FirstAndStore, Stores,
-            "SORT key [BY pattern] [LIMIT offset count] [GET pattern ...] [ASC | DESC] [ALPHA] [STORE destination]").is(&[IntoLast, Sorts]),
+            "SORT key [BY pattern] [LIMIT offset count] [GET pattern ...] [ASC | DESC] [ALPHA] [STORE destination]").telling(As("sortstore")).is(&[IntoLast, Sorts]),
         Data(sort::sort_ro) => read(-2, First, "SORT_RO key [BY pattern] [LIMIT offset count] [GET pattern ...] [ASC | DESC] [ALPHA]").is(&[Sorts]),
         Data(dump::restore) => write(-4, First, Replaces, "RESTORE key ms payload [REPLACE] [ABSTTL] [IDLETIME seconds | FREQ count]"),
-        Data(dump::restore) => write(-4, First, Replaces, "RESTORE-ASKING key ms payload [REPLACE] [ABSTTL] [IDLETIME seconds | FREQ count]"),
-        Data(parts::restore_part) => write(-5, First, Changes, "RESTOREPART key cut first-slot last-slot [ANYWAY]"),
+        Data(dump::restore) => write(-4, First, Replaces, "RESTORE-ASKING key ms payload [REPLACE] [ABSTTL] [IDLETIME seconds | FREQ count]").telling(As("restore")),
+        Data(parts::restore_part) => write(-5, First, Changes, "RESTOREPART key cut first-slot last-slot [ANYWAY]").telling(As("restore")),
         Data(keys::exists) => read(-2, All, "TOUCH key [key ...]").split(Split::Sum),
         Data(keys::type_of) => read(2, First, "TYPE key"),
         Data(keys::del) => write(-2, All, Deletes, "UNLINK key [key ...]").split(Split::Sum).is(&[Blind]),
     }
     "Expiry" {
-        Data(expiry::set_expiry, Unit::Seconds) => write(-3, First, Expires, "EXPIRE key seconds [NX | XX | GT | LT]").removing(UnlessPositive),
-        Data(expiry::set_expiry, Unit::UnixSeconds) => write(-3, First, Expires, "EXPIREAT key unix-s [NX | XX | GT | LT]").removing(Discards),
+        Data(expiry::set_expiry, Unit::Seconds) => write(-3, First, Expires, "EXPIRE key seconds [NX | XX | GT | LT]").telling(Lifetime).removing(UnlessPositive),
+        Data(expiry::set_expiry, Unit::UnixSeconds) => write(-3, First, Expires, "EXPIREAT key unix-s [NX | XX | GT | LT]").telling(Lifetime).removing(Discards),
         Data(expiry::get_expiry, Unit::UnixSeconds) => read(2, First, "EXPIRETIME key"),
         Data(expiry::persist) => write(2, First, Changes, "PERSIST key"),
-        Data(expiry::set_expiry, Unit::Milliseconds) => write(-3, First, Expires, "PEXPIRE key ms [NX | XX | GT | LT]").removing(UnlessPositive),
-        Data(expiry::set_expiry, Unit::UnixMilliseconds) => write(-3, First, Expires, "PEXPIREAT key unix-ms [NX | XX | GT | LT]").removing(Discards),
+        Data(expiry::set_expiry, Unit::Milliseconds) => write(-3, First, Expires, "PEXPIRE key ms [NX | XX | GT | LT]").telling(Lifetime).removing(UnlessPositive),
+        Data(expiry::set_expiry, Unit::UnixMilliseconds) => write(-3, First, Expires, "PEXPIREAT key unix-ms [NX | XX | GT | LT]").telling(Lifetime).removing(Discards),
         Data(expiry::get_expiry, Unit::UnixMilliseconds) => read(2, First, "PEXPIRETIME key"),
         Data(expiry::get_expiry, Unit::Milliseconds) => read(2, First, "PTTL key"),
         Data(expiry::get_expiry, Unit::Seconds) => read(2, First, "TTL key"),
@@ -265,9 +266,9 @@ macro_rules! with_table { ($reader:ident) => { $reader! {
     "Transactions and retries" {
         Control(transactions::discard) => read(1, Keys::None, "DISCARD"),
         Control(transactions::exec) => read(1, Keys::None, "EXEC"),
-        Server(trades::across) => read(-3, Keys::None, "ACROSS home-slot WATCH key | [ROAMING] [JOINING] [WATCHED key token ...] [RESUMED] CALL command ... | EXEC [count command ...]").is(&[Internal]),
+        Server(trades::across) => read(-3, Keys::None, "ACROSS home-slot WATCH key | [ROAMING] [JOINING] [WATCHED key token ...] [RESUMED] CALL command ... | EXEC [count command ...]").is(&[Carries, Internal]),
         Control(transactions::multi) => read(1, Keys::None, "MULTI"),
-        Control(once::once) => write(-6, Keys::Wrapped, Nothing, "ONCE client seq acked sent-ms command [argument ...]"),
+        Control(once::once) => write(-6, Keys::Wrapped, Nothing, "ONCE client seq acked sent-ms command [argument ...]").is(&[Carries]),
         Control(transactions::unwatch) => read(1, Keys::None, "UNWATCH"),
         Control(transactions::watch) => read(-2, All, "WATCH key [key ...]"),
     }
@@ -301,7 +302,7 @@ macro_rules! with_table { ($reader:ident) => { $reader! {
         Server(channels::unsubscribe) => read(-1, Keys::None, "UNSUBSCRIBE [channel ...]").of(Channel),
     }
     "All keys of one node" {
-        Server(capture::capture) => read(-3, First, "CAPTURE key cursor RAW | key FOLLOW log after first last | key STILL ms | key NOTE part note").is(&[Internal]),
+        Server(capture::capture) => read(-3, First, "CAPTURE key cursor RAW | key 0 FEED | key FOLLOW log after first last | key STILL ms | key NOTE part note").is(&[Internal]),
         Server(scans::clusterscan) => read(-2, First, "CLUSTERSCAN cursor [MATCH pattern] [COUNT count] [TYPE type] [SLOT slot]").doing(ASKS),
         Server(scans::dbsize) => read(1, Keys::None, "DBSIZE").is(&[OnAllKeys]).doing(ASKS),
         Server(scans::flushall) => write(-1, Keys::None, Nothing, "FLUSHALL [ASYNC | SYNC]").for_admins(&[]).is(&[OnAllKeys]).doing(ACTS),
@@ -312,12 +313,21 @@ macro_rules! with_table { ($reader:ident) => { $reader! {
         Server(scans::scan) => read(-2, Keys::None, "SCAN cursor [MATCH pattern] [COUNT count] [TYPE type]").is(&[OnAllKeys]).doing(ASKS),
         Server(scars::scars) => read(4, First, "SCARS key SCAN cursor | key END SERVE-OLDER|DELETE").for_admins(&[]).is(&[Internal]),
     }
+    "The feed of changes" {
+        Server(feed::feed) => read(-2, Keys::None, "FEED ON [MEMORY percent] | OFF | CURSOR [first-slot last-slot]")
+            .for_admins(&["cursor", "help"]).doing(&[(Asks, &["cursor", "help"]), (Configures, &["on", "off"])]),
+        Server(feed::feedread) => read(-2, First, "FEEDREAD cursor [COUNT count] [BLOCK ms]").blocking(Timeout::BlockOptionMs).at(Stream).doing(ASKS),
+    }
+    "Quotas" {
+        Server(quota::quota) => read(-2, Keys::None, "QUOTA SET prefix size [EVICT] | DEL prefix | LIST")
+            .for_admins(&["list", "help"]).doing(&[(Asks, &["list", "help"]), (Configures, &["set", "del"])]),
+    }
     "The connection" {
         Data(session::accept) => read(1, Keys::None, "ASKING"),
         Server(auth::auth) => read(-2, Keys::None, "AUTH [user] password").for_unauthenticated().is(&[LogsIn]),
         Server(client::client) => read(-2, Keys::None,
-            "CLIENT ID | GETNAME | SETNAME name | SETINFO attribute value | MAINT_NOTIFICATIONS ON|OFF | NO-HOLD ON|OFF | FORESEE command [arg ...] | SHARED ON|OFF | ORDERED ON|OFF [map-version] | SHARE NEW|JOIN [scope name id clients is-first ...] | CATCHUP | FENCE name generation log-id | WAITER name until-ns waited-ns | VOUCH until-ns [name ...] | CLAIM ON|LIST|ZSET|OFF [key ...] | BELL ON|OFF [key ...] | CLOCK | ROLE [READ-ONLY] | INFO | LIST [filter ...] | KILL filter [filter ...] | UNBLOCK id [TIMEOUT | ERROR]")
-            .doing(&[(Acts, &["kill", "unblock"])]),
+            "CLIENT ID | GETNAME | SETNAME name | SETINFO attribute value | TRACKING ON|OFF [REDIRECT id] [PREFIX prefix ...] [BCAST] [OPTIN] [OPTOUT] [NOLOOP] | CACHING YES|NO | GETREDIR | TRACKINGINFO | TRACK key [key ...] | CAPA capability | MAINT_NOTIFICATIONS ON|OFF | NO-HOLD ON|OFF | FORESEE command [arg ...] | SHARED ON|OFF | ORDERED ON|OFF [map-version] | SHARE NEW|JOIN [scope name id clients is-first ...] | CATCHUP | FENCE name generation log-id | WAITER name until-ns waited-ns [NOTICE] | VOUCH until-ns [name ...] | CLAIM ON|LIST|ZSET|OFF [key ...] | BELL ON|OFF [key ...] | BLAME fingerprint address name command | CLOCK | ROLE [READ-ONLY] | INFO | LIST [filter ...] | KILL filter [filter ...] | UNBLOCK id [TIMEOUT | ERROR]")
+            .is(&[Carries]).doing(&[(Acts, &["kill", "unblock"])]),
         Data(session::echo) => read(2, Keys::None, "ECHO message").is(&[Constant]).doing(ASKS),
         Server(session::hello) => read(-1, Keys::None, "HELLO [2 | 3 [AUTH user password] [SETNAME name]]").for_unauthenticated().is(&[LogsIn]),
         Data(session::ping) => read(-1, Keys::None, "PING [message]").is(&[Constant]).doing(ASKS),
@@ -330,12 +340,21 @@ macro_rules! with_table { ($reader:ident) => { $reader! {
         Data(session::waitaof) => read(4, Keys::None, "WAITAOF local backups timeout-ms"),
     }
     "The node and the cluster" {
-        Server(cluster::cluster) => read(-2, Keys::None, "CLUSTER INFO | COUNTKEYSINSLOT slot | GETKEYSINSLOT slot count | KEYSLOT key | MYID | NEXTMAP digest | NODES | SHARDS | SLOTS")
+        Server(acl::acl) => read(-2, Keys::None,
+            "ACL SETUSER name [rule ...] | DELUSER name [name ...] | GETUSER name | LIST | USERS | WHOAMI | CAT [category] | GENPASS [bits] | DRYRUN name command [argument ...] | LOG [count | RESET] | SAVE | LOAD | RULES | PERMIT context command [argument ...]")
+            .for_admins(&["cat", "genpass", "help", "permit", "rules", "whoami"]).is(&[Carries])
+            .doing(&[(Asks, &["cat", "dryrun", "genpass", "getuser", "list", "users", "whoami"]), (Configures, &["deluser", "setuser"])]),
+        Server(cluster::cluster) => read(-2, Keys::None, "CLUSTER INFO | COUNTKEYSINSLOT slot | GETKEYSINSLOT slot count | KEYSLOT key | MYID | NEXTMAP digest | NODES | REPLICAS node-id | SHARDS | SLOTS")
             .doing(&[(Asks, &["info", "slots", "shards", "nodes", "keyslot"])]),
         Server(server::command) => read(-1, Keys::None, "COMMAND [COUNT | LIST | INFO [name ...] | DOCS [name ...] | GETKEYS command [argument ...]]").doing(ASKS),
         Server(server::config) => read(-2, Keys::None, "CONFIG GET pattern [pattern ...] | SET name value | RESETSTAT").for_admins(&["get"])
             .doing(&[(Asks, &["get"]), (Configures, &["set"]), (Acts, &["resetstat"])]),
         Server(info::info) => read(-1, Keys::None, "INFO [section ...]").doing(ASKS),
+        Data(tools::lastsave) => read(1, Keys::None, "LASTSAVE").doing(ASKS),
+        Data(tools::latency) => read(-2, Keys::None, "LATENCY LATEST | HISTORY event | HISTOGRAM [command ...] | RESET [event ...]").flagged(SCRIPT)
+            .with(&[("help", 2), ("histogram", -2), ("history", 3), ("latest", 2), ("reset", -2)]).doing(ASKS),
+        Data(tools::module) => read(-2, Keys::None, "MODULE LIST").flagged(SCRIPT).with(&[("help", 2), ("list", 2)]).doing(ASKS),
+        Data(tools::role) => read(1, Keys::None, "ROLE").flagged(SCRIPT).doing(ASKS),
         Server(slowlog::slowlog) => read(-2, Keys::None, "SLOWLOG GET [count] | LEN | RESET").for_admins(&["get", "len"])
             .doing(&[(Asks, &["get"]), (Acts, &["reset"])]),
         Data(server::time) => read(1, Keys::None, "TIME").doing(ASKS),

@@ -2,10 +2,11 @@
 //! (rule: no-late-writes).
 //!
 //! A pause, a cut or an outage is a step that is not taken yet. The master may fail once, and then keeps only the
-//! key's dates. The doors share one exact clock, unless one's stands still. Full sockets, half-closes, trades and
+//! key's entry. That has its dates, and lists the last field. The others are in sheets, which may be swept.
+//! The doors share one exact clock, unless one's stands still. Full sockets, half-closes, trades and
 //! flushes are left out, and so is a network that delays a client's own packets, which no server could tell.
 
-use Op::{Add, Delete, FieldA, FieldB, Pop, Set, Trim};
+use Op::{Add, Delete, FieldA, FieldB, FieldC, Pop, Set, Trim};
 use stateright::{Model, Property};
 
 pub const NEWER_STAYS: &str = "an abandoned write undoes no newer one";
@@ -37,6 +38,7 @@ pub enum Op {
     Trim,
     FieldA,
     FieldB,
+    FieldC,
     /// One that blocks.
     Pop,
 }
@@ -70,8 +72,14 @@ pub enum Flaw {
     AdditionsAlwaysRun,
     /// Any change makes any write late.
     OneDateForAll,
-    /// A write of a field runs if the fields' dates are lost.
+    /// Only the master's memory has the dates of fields.
+    FieldsHaveNoDates,
+    /// A write of a field runs if a sheet that it needs has been swept.
     ForgottenFieldsRun,
+    /// A full list begins anew, without a sheet.
+    ListForgetsEarlierFields,
+    /// A sheet is saved only after the record that leads to it.
+    SheetComesLater,
     RepeatHasGrace,
     /// A door lets later writes pass those of a closed client.
     NoOrderAtDoor,
@@ -88,7 +96,7 @@ pub enum Flaw {
     // The rest are no flaws. Each takes one stated limit out of the promises, which must then fail.
     NoLimitOfGrace,
     NoLimitOfUndated,
-    NoLimitOfFields,
+    NoLimitOfSweeping,
     NoLimitOfStoppedClock,
 }
 
@@ -107,6 +115,8 @@ pub enum Action {
     /// 20 ms pass.
     Tick,
     Failover,
+    /// The sheets are too old or too many.
+    Sweep,
     StopClock,
 }
 
@@ -166,8 +176,16 @@ pub struct State {
     changed: u8,
     replaced: u8,
     exists: bool,
+    /// The list's dates of the fields, of which one at most is set.
+    listed: [u8; 3],
+    /// The same in all sheets, and the date in the link to them.
+    sheets: [u8; 3],
+    link: u8,
+    is_swept: bool,
+    /// The entry has no list for the writes up to this one.
+    unlisted: u8,
     // These are lost with the master.
-    fields: [u8; 2],
+    fields: [u8; 3],
     /// From when each write counts against the other door's.
     ring: [u8; 3],
     known_since: u8,
@@ -189,7 +207,7 @@ impl Op {
     }
 
     fn field(self) -> Option<usize> {
-        [FieldA, FieldB].iter().position(|&it| it == self)
+        [FieldA, FieldB, FieldC].iter().position(|&it| it == self)
     }
 }
 
@@ -212,6 +230,8 @@ impl Scene {
                     [Trim, Add, Set],
                     [Delete, FieldA, Set],
                     [FieldA, FieldB, FieldA],
+                    [FieldA, FieldA, FieldB],
+                    [FieldA, FieldB, FieldC],
                     [FieldA, Delete, FieldB],
                     [Pop, Add, Add],
                 ] {
@@ -259,7 +279,10 @@ impl State {
             &mut self.replaced,
             &mut self.known_since,
             &mut self.stopped_at,
+            &mut self.link,
+            &mut self.unlisted,
         ];
+        all.extend(self.listed.iter_mut().chain(&mut self.sheets));
         all.extend((self.polled.iter_mut().chain(&mut self.fields)).chain(&mut self.ring));
         for it in &mut self.writes {
             all.extend([&mut it.sent, &mut it.date, &mut it.seen, &mut it.polled]);
@@ -345,8 +368,14 @@ impl Late {
             _ if self.has(Flaw::OneDateForAll) => state.changed,
             None if op == Add && self.has(Flaw::AdditionsAlwaysRun) => 0,
             None if op == Add => state.replaced,
-            Some(field) if !is_forgotten || self.has(Flaw::ForgottenFieldsRun) => {
-                state.replaced.max(state.fields[field])
+            Some(field) if !is_forgotten => state.replaced.max(state.fields[field]),
+            Some(field) if !self.has(Flaw::FieldsHaveNoDates) => {
+                let earlier = match state.is_swept {
+                    _ if state.link <= seen => 0,
+                    true if !self.has(Flaw::ForgottenFieldsRun) => state.link,
+                    _ => state.sheets[field],
+                };
+                (state.replaced.max(state.unlisted)).max(state.listed[field].max(earlier))
             }
             _ => state.changed,
         };
@@ -410,8 +439,13 @@ impl Late {
             state.changed = state.changed.max(date);
             if op.overwrites() {
                 state.replaced = state.replaced.max(date);
+                (state.listed, state.sheets, state.link) = Default::default();
+                if self.scene.ops.contains(&FieldA) {
+                    state.unlisted = state.changed;
+                }
             } else if let Some(field) = op.field() {
                 state.fields[field] = state.fields[field].max(date);
+                self.list(state, field, date);
             }
         }
         if !self.has(Flaw::TrustDoorsClock) {
@@ -435,12 +469,23 @@ impl Late {
         };
     }
 
+    fn list(&self, state: &mut State, field: usize, date: u8) {
+        for other in (0..3).filter(|&it| it != field) {
+            let date = std::mem::take(&mut state.listed[other]);
+            if date > 0 && !self.has(Flaw::ListForgetsEarlierFields) {
+                state.sheets[other] = state.sheets[other].max(date);
+                state.link = state.link.max(date);
+            }
+        }
+        state.listed[field] = state.listed[field].max(date);
+    }
+
     /// Whether the other write justifies dropping this one.
     fn is_real_rival(&self, state: &State, number: usize, rival: usize) -> bool {
         let (scene, other) = (&self.scene, state.writes[rival]);
         let (op, are_apart) = (scene.ops[number], scene.are_apart(number, rival));
         let are_fields_lost =
-            op.field().is_some() && state.has_failed && !self.has(Flaw::NoLimitOfFields);
+            op.field().is_some() && state.is_swept && !self.has(Flaw::NoLimitOfSweeping);
         let is_later = rival > number
             || (are_apart || other.is_postdated) && has(other.ran_during, number)
             || state.writes[number].is_early && !self.has(Flaw::NoLimitOfUndated);
@@ -479,6 +524,9 @@ impl Late {
         let matters = self.scene.ops.contains(&FieldA) || self.has(Flaw::ForgetAndRefuse);
         (state.has_failed, state.known_since) = (true, NOW * u8::from(matters));
         (state.fields, state.ring) = Default::default();
+        if self.has(Flaw::SheetComesLater) {
+            state.sheets = [0; 3];
+        }
         if self.has(Flaw::ForgetAndRun) || self.has(Flaw::ForgetAndRefuse) {
             (state.changed, state.replaced) = (0, 0);
         }
@@ -537,6 +585,7 @@ impl Model for Late {
         );
         actions.extend([Action::Poll(0), Action::Poll(1), Action::Tick]);
         actions.extend((!state.has_failed).then_some(Action::Failover));
+        actions.extend((state.link > 0 && !state.is_swept).then_some(Action::Sweep));
         let may_stop = matches!(self.scene.twist, Twist::ClockStops(_)) && !state.has_stopped;
         actions.extend(may_stop.then_some(Action::StopClock));
     }
@@ -579,6 +628,7 @@ impl Model for Late {
                 }
             }
             Action::Failover => self.fail_over(&mut state),
+            Action::Sweep => (state.is_swept, state.sheets) = (true, [0; 3]),
             Action::StopClock => (state.stopped_at, state.has_stopped) = (NOW, true),
         }
         Some(state.ranked())

@@ -12,11 +12,15 @@
 //!
 //! [`late`] does the same for the writes of clients that have closed, [`convoys`] for trades that go together, and [`commits`] for a request
 //! whose writes take several records. [`instants`] shows that a snapshot is of one instant, and [`scars`] that
-//! an accepted loss changes no answer, and [`will`] that nothing which a standing heir has loaded does.
+//! an accepted loss changes no answer, and [`will`] that nothing which a standing heir has loaded does. In [`users`], no process honours a revoked right.
+//! [`feed`] shows that a reader of the changes misses none unawares.
 
+pub mod caches;
 pub mod clocks;
 pub mod commits;
 pub mod convoys;
+pub mod events;
+pub mod feed;
 pub mod fencing;
 pub mod functions;
 pub mod instants;
@@ -29,6 +33,7 @@ pub mod recording;
 pub mod scars;
 pub mod steady;
 pub mod trades;
+pub mod users;
 pub mod waiters;
 pub mod will;
 pub mod witnesses;

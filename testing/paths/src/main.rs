@@ -25,6 +25,9 @@ struct Options {
     /// Make the counts the new baseline.
     #[arg(long, conflicts_with_all = ["time", "only"])]
     save: bool,
+    /// Turn the feed of changes on.
+    #[arg(long, conflicts_with = "save")]
+    feed: bool,
     /// Run this case, as valgrind's child.
     #[arg(long, hide = true)]
     counted: Option<String>,
@@ -39,7 +42,7 @@ struct Figures {
 fn main() -> Result<()> {
     let options = Options::parse();
     if let Some(case) = (CASES.iter()).find(|it| options.counted.as_deref() == Some(it.name)) {
-        println!("{}", master::run(case, 1).disk_bytes);
+        println!("{}", master::run(case, 1, options.feed).disk_bytes);
         return Ok(());
     }
     let is_chosen = |case: &&Case| {
@@ -49,19 +52,23 @@ fn main() -> Result<()> {
     if options.time {
         println!("{:<24}{:>12}{:>12}", "", "ns", "disk bytes");
         for case in cases {
-            let Figures { cost, disk_bytes } = master::run(case, 10);
+            let Figures { cost, disk_bytes } = master::run(case, 10, options.feed);
             println!("{:<24}{cost:>12}{disk_bytes:>12}", case.name);
         }
         return Ok(());
     }
     let counts = std::thread::scope(|scope| {
-        let threads = Vec::from_iter(cases.iter().map(|it| scope.spawn(|| count(it))));
+        let threads = Vec::from_iter(
+            cases
+                .iter()
+                .map(|it| scope.spawn(|| count(it, options.feed))),
+        );
         Result::<Vec<_>>::from_iter(threads.into_iter().map(|it| it.join().unwrap()))
     })?;
-    report(&cases, &counts, options.save)
+    report(&cases, &counts, &options)
 }
 
-fn report(cases: &[&Case], counts: &[Figures], saves: bool) -> Result<()> {
+fn report(cases: &[&Case], counts: &[Figures], options: &Options) -> Result<()> {
     let old = std::fs::read_to_string(BASELINE)?;
     let old = BTreeMap::from_iter(old.lines().skip(1).filter_map(|line| {
         let mut words = line.split_whitespace();
@@ -79,15 +86,18 @@ fn report(cases: &[&Case], counts: &[Figures], saves: bool) -> Result<()> {
     }
     let mean = (logarithms / cases.len() as f64).exp();
     println!("{:<48}{mean:>12.3}", "geometric mean");
-    if saves {
+    if options.save {
         return Ok(std::fs::write(BASELINE, table + "\n")?);
     }
-    ensure!(mean < RISE_MAX, "requests have become slower");
+    ensure!(
+        mean < RISE_MAX || options.feed,
+        "requests have become slower"
+    );
     Ok(())
 }
 
 /// Leaves a profile beside the program, for `callgrind_annotate`.
-fn count(case: &Case) -> Result<Figures> {
+fn count(case: &Case, has_feed: bool) -> Result<Figures> {
     let program = std::env::current_exe()?;
     let profile = program.with_file_name(format!("{}.callgrind", case.name));
     let output = Command::new("valgrind")
@@ -95,6 +105,7 @@ fn count(case: &Case) -> Result<Figures> {
         .arg(format!("--callgrind-out-file={}", profile.display()))
         .arg(&program)
         .args(["--counted", case.name])
+        .args(has_feed.then_some("--feed"))
         .stderr(Stdio::inherit())
         .output()
         .context("cannot start valgrind")?;

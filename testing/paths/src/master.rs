@@ -14,19 +14,26 @@ use rig::{Rig, encode};
 use rustix::time::{ClockId, clock_gettime};
 use scatterback_commands::{Config, Lendable, TimeLimit};
 use scatterback_log::{Log, SlotState};
+use scatterback_protocol::feed::FeedSetting;
 use scatterback_protocol::machine::{ClientId, ClientPort};
-use scatterback_protocol::{AssignmentId, SlotRange};
+use scatterback_protocol::{AssignmentId, LogId, SlotRange};
 use std::time::Duration;
 
 const CLIENTS: usize = 4;
 const DEPTH: usize = 16;
 
 /// The cost is in nanoseconds. The first requests are not measured, so that the cleaner is under way.
-pub fn run(case: &Case, scale: usize) -> Figures {
+pub fn run(case: &Case, scale: usize, has_feed: bool) -> Figures {
     let (mut rig, mut dice) = (new_rig(scale), Dice::new(case.size * scale));
     for commands in (case.fill)(&mut dice) {
         turn(&mut rig, &[Batch::of([commands])]);
     }
+    let (run, memory_percent) = (1, 2);
+    let feed = has_feed.then_some(FeedSetting {
+        run,
+        memory_percent,
+    });
+    rig.host.log.feed_mut().follow(LogId(1), feed);
     let (requests, mut spent, mut disk_bytes) = (case.requests * scale, Duration::ZERO, 0);
     for done in (0..requests * 3 / 2).step_by(CLIENTS * DEPTH) {
         let batches = [(); CLIENTS].map(|()| Batch::of([(); DEPTH].map(|()| dice.draw(case))));

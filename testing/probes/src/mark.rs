@@ -45,6 +45,10 @@ listed_enum! {
         /// Tombstones took a replay beyond its limit, and it got a loan of memory for them.
         ReplayBorrowed,
         ReplayedEntryShed,
+        /// The feed had no room for a change.
+        ChangeLeftOut,
+        ChangeTrimmed,
+        ReaderBehind,
         /// A master that was declared dead got slots back that it still had in memory.
         SlotsReturnedToWoken,
         UnsavedWriteUndone,
@@ -94,6 +98,8 @@ listed_enum! {
         CommitUndone,
         PublishedToAllNodes,
         RepeatedMessageDropped,
+        EventOvertaken,
+        EventsLeftOut,
         BatchSentAgain,
         BatchWaitedForVouching,
         WitnessesStoodIn,
@@ -126,6 +132,7 @@ listed_enum! {
         EndBeforeReadOnlyHead,
         OldStoreRefused,
         JudgedByDates,
+        SheetRead,
         DatesLagged,
         ProxyRefusedLateWrite,
         ProxyRepeatedLateWrite,

@@ -94,6 +94,8 @@ listed_enum! {
         CalendarStepsAhead,
         /// A write gets its deadline before it is confirmed (rule: clocks-are-outvoted).
         DeadlineUnconfirmed,
+        /// A request takes a key for expired by a time that no juror has confirmed (rule: clocks-are-outvoted).
+        ExpiryUnconfirmed,
         /// The time follows most wall clocks when they step ahead (rule: steps-need-a-word).
         FollowAnyStep,
         /// It does so once all nodes have restarted (rule: steps-need-a-word).
@@ -169,6 +171,20 @@ listed_enum! {
         NewFeedCountsAtOnce,
         /// Its messages are passed on before that (rule: feeds-overlap).
         NewFeedPassesOld,
+        /// A master's death closes no subscriber to keyspace notifications.
+        EventsDieSilently,
+        /// An event is delivered after one from a later owner of its slot.
+        EventsComeLate,
+        /// A write that replaces a key unread does not wait for the events of a trade that has promised it.
+        BlindWritesPassEvents,
+        /// A new owner settles a promise whose events it lacks, and tells nobody.
+        PromisedEventsMoveSilently,
+        /// A proxy holds its subscriptions to keyspace notifications at different nodes.
+        EventsTakeAnyFeed,
+        /// A client is shown, and may keep, a value that an unsaved write has replaced and called back already.
+        TrackBeforeSaved,
+        /// The keys in clients' caches are not called back when their slot leaves.
+        CopiesOutliveMove,
         /// `ONCE` runs a request again although it has a receipt.
         DuplicateRunsAgain,
         /// Receipts are dropped without raising the slot's expiry watermark.
@@ -542,6 +558,22 @@ listed_enum! {
         TellCommitBeforeSaved,
         /// A home deletes a verdict once it has sent it (rule: trades-lock-first).
         ForgetVerdictEarly,
+        /// The feed gives out changes that are not saved (rule: only-saved-is-shown).
+        FeedShowsUnsaved,
+        /// It gives out a trade's change before the verdict (rule: changes-share-their-record).
+        FeedPassesPromises,
+        /// An aborted trade's change stays in the feed (rule: changes-share-their-record).
+        FeedKeepsAborted,
+        /// A slot's copy lacks the trades that were promised at its position (rule: changes-share-their-record).
+        FeedCopyLacksPromises,
+        /// A change for which there is no room leaves no trace (rule: changes-share-their-record).
+        FeedHidesGaps,
+        /// A reader below a floor is not told (rule: changes-share-their-record).
+        FeedIgnoresFloor,
+        /// An heir drops its sources before it has saved their numbers (rule: positions-are-outranked).
+        FeedForgetsPositions,
+        /// A convoy's change has only its last rider's commands (rule: changes-share-their-record).
+        FeedLosesRiders,
         /// A home calls a trade aborted that is still running (rule: trades-lock-first).
         RunningCountsAsAborted,
         /// A reader takes a promised intent to be undecided (rule: trades-lock-first).
@@ -608,6 +640,8 @@ listed_enum! {
         ExpireReserved,
         /// The log expires a key that is lent to a trade (rule: trades-lock-first).
         ExpireLent,
+        /// Any key of a slot is evicted with those of a cache (rule: only-caches-are-evicted).
+        EvictAnyKey,
         /// The scrubber leaves a missing or wrong directory as it is
         /// (rule: directories-are-scrubbed).
         NoDirectoryScrubbing,
@@ -626,6 +660,14 @@ listed_enum! {
         OverwriteHasGrace,
         /// A write of a field runs if the master has forgotten which fields were written (rule: no-late-writes).
         ForgottenFieldsRun,
+        /// Entries list no fields, so a held write of one gives way to those of all others (rule: fields-have-dates).
+        FieldsHaveNoDates,
+        /// An entry lists only the fields of its own write (rule: fields-have-dates).
+        ListForgetsEarlierFields,
+        /// A new collection's list passes over the tombstones that have gone (rule: fields-have-dates).
+        ListForgetsWatermark,
+        /// The part of a list that has been swept is taken to have had no writes (rule: fields-have-dates).
+        SweptSheetIsBlank,
         /// Any change of a key makes any write late (rule: no-late-writes).
         OneDateForAll,
         /// A write is late if the master has forgotten the writes since its stamp (rule: no-late-writes).
@@ -654,6 +696,14 @@ listed_enum! {
         FunctionsIgnoreTheDead,
         /// A node that serves no slot runs functions all the same (rule: functions-reach-all).
         FunctionsNeedNoSlot,
+        /// A request without keys goes by whatever rules its node has (rule: revocations-hold).
+        KeylessTrustsOldRights,
+        /// A subscription goes on when its user loses the channel (rule: revocations-hold).
+        SubscriptionsOutliveRights,
+        /// A side port goes on with the rights that a connection had when it was handed out (rule: revocations-hold).
+        SidePortKeepsRights,
+        /// A change is answered while a living node has not heard of a death (rule: revocations-hold).
+        DeathsNeedNotBeKnown,
         /// A stamp is believed before the jurors can have shown a hidden pause (rule: no-late-writes).
         StampOutlivesPause,
         /// A proxy vouches for every write for ever (rule: no-late-writes).
@@ -676,6 +726,8 @@ listed_enum! {
         ConvictUnheard,
         /// A node is declared dead on reports that waited while the coordinator was paused.
         ConvictOnOldReports,
+        /// A node in a crowd is declared dead while it waits for a core, although its pulse answers.
+        ConvictTheStarved,
         /// Verdicts stay quick although suspects keep coming back.
         NeverPatient,
         /// A node that has come back from a wrong verdict gets no more time than before.

@@ -3,8 +3,8 @@
 use crate::clients::Key;
 use crate::world::{Id, World};
 use scatterback_log::{FieldTimes, Kind, Log, Write};
-use scatterback_protocol::Slot;
 use scatterback_protocol::steady::Calendar;
+use scatterback_protocol::{Slot, SlotRange};
 use std::collections::BTreeSet;
 
 /// What one master's log may hold, once the sweeps have freed what nobody needs.
@@ -13,6 +13,8 @@ pub(crate) struct MemoryAudit {
     now_ms: u64,
     memory_bytes: u64,
     owned: BTreeSet<Slot>,
+    /// All its slots, with keys or without. A reader of the feed may leave a floor in any.
+    served: Vec<SlotRange>,
     /// The slots that it owns and that the workload does not use, if any loss has left scars.
     without_keys: BTreeSet<Slot>,
     /// In these slots, an accepted loss may have taken a collection's anchor and left its pages.
@@ -42,6 +44,10 @@ impl MemoryAudit {
             now_ms: world.processes[node].wall_ms(world.now),
             memory_bytes: world.setup.memory_bytes + world.setup.segment_bytes as u64 / 2,
             owned: slots_where(&|key| world.observer.owner(key.slot) == Some(node)),
+            served: Vec::from_iter(
+                (world.observer.map.assignments().map(|it| it.slots))
+                    .filter(|it| world.observer.owner(it.first) == Some(node)),
+            ),
             torn: slots_where(&|key| key.forfeited),
         }
     }
@@ -60,6 +66,7 @@ impl MemoryAudit {
                 let fault = match entry.kind {
                     // A lost head leaves one in each slot of its log, and the operator ends only the workload's.
                     Kind::Scar if self.without_keys.contains(&slot) => continue,
+                    Kind::Floor if self.served.iter().any(|it| it.contains(slot)) => continue,
                     _ if !self.owned.contains(&slot) => "in a slot that it does not own",
                     _ if entry
                         .expires_at_ms

@@ -12,7 +12,7 @@ use scatterback_protocol::message::{
     Message, Open, ToBackup, ToCoordinator, ToMaster, ToNode, decode,
 };
 use scatterback_protocol::segment::{Custody, Digest, Inventory, ReplicaState};
-use scatterback_protocol::{COPIES, LogId, NodeId, SegmentId, Slot, Time};
+use scatterback_protocol::{COPIES, LogId, NodeId, SegmentId, Slot, SlotRange, Time};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Is shown every message that is sent.
@@ -48,7 +48,8 @@ pub struct Observer {
     pub admin_replies: Vec<AdminReply>,
     pub confirmations: u64,
     pub losses_accepted: u64,
-    /// Those among them for which no more than two disks were harmed.
+    pub lost_slots: Vec<SlotRange>,
+    /// The losses for which no more than two disks were harmed.
     pub known_limits_met: u64,
     pub tap: Option<Tap>,
 }
@@ -101,6 +102,7 @@ impl Observer {
             admin_replies: Vec::new(),
             confirmations: 0,
             losses_accepted: 0,
+            lost_slots: Vec::new(),
             known_limits_met: 0,
         }
     }

@@ -299,6 +299,11 @@ impl<'a> Operator<'a> {
             ranges.any(|slots| slots.contains(key.slot))
         };
         self.world.read_keys(|key| !is_lost(key));
+        if self.world.observer.losses_accepted == 0 {
+            self.world.traders.check_before_loss();
+        }
+        let slots = incomplete.iter().flat_map(|lost| &lost.slots);
+        self.world.observer.lost_slots.extend(slots);
         if self.keeps_scars && self.world.observer.map.feature_level >= FeatureLevel::RELEASE_0_6 {
             let used = self.world.workload.keys.iter().map(|it| it.slot.index());
             scatterback_probes::set_used_slots(Some(used.collect()));

@@ -2,15 +2,17 @@
 //! victim is restarted before recovery is demanded, and at most one master is full. That would hide
 //! a recovery that waits for the dead, or one that needs more memory than a real cluster has.
 
-use crate::chatter::{one_fault_after_another, storm_of_messages};
-use crate::clients::{Command, Key, KeyKind, Request};
+use crate::chatter::{one_fault_after_another, storm_of_events, storm_of_messages};
+use crate::clients::{Command, Key, KeyKind, Reply, Request};
 use crate::dice::Dice;
 use crate::failure::Promise;
 use crate::nemesis::Nemesis;
 use crate::proxies::{storm_of_trades_through_proxies, storm_through_proxies};
 use crate::run::{add_clients, storms};
 use crate::setup::{FULL_NODES, Setup};
-use crate::traders::{storm_of_convoys, storm_of_trades};
+use crate::traders::{
+    storm_of_convoys, storm_of_followed_convoys, storm_of_followed_trades, storm_of_trades,
+};
 use crate::world::World;
 use crate::world::disk::DiskTrouble;
 use scatterback_log::Usage;
@@ -36,7 +38,35 @@ const SMALL_CLUSTER_PERCENT_MIN: u64 = 82;
 
 pub fn of(seed: u64) -> impl Iterator<Item = Sequel> {
     let convoys: Sequel = ("with convoys", Setup::for_convoys(seed), storm_of_convoys);
-    (first_of(seed).into_iter()).chain(matches!(seed % 25, 5 | 15 | 24).then_some(convoys))
+    let events: Sequel = ("with events", Setup::for_events(seed), storm_of_events);
+    (first_of(seed).into_iter())
+        .chain(matches!(seed % 25, 5 | 15 | 24).then_some(convoys))
+        .chain(matches!(seed % 25, 17 | 23).then_some(events))
+        .chain(with_the_feed(seed))
+}
+
+fn with_the_feed(seed: u64) -> Option<Sequel> {
+    match seed % 25 {
+        9 => Some((
+            "with followed trades",
+            Setup::for_trades(seed),
+            storm_of_followed_trades,
+        )),
+        13 => Some((
+            "with the feed on",
+            Setup {
+                mixed_builds: false,
+                ..Setup::random(seed)
+            },
+            storms_with_the_feed,
+        )),
+        17 => Some((
+            "with followed convoys",
+            Setup::for_convoys(seed),
+            storm_of_followed_convoys,
+        )),
+        _ => None,
+    }
 }
 
 fn first_of(seed: u64) -> Option<Sequel> {
@@ -92,6 +122,20 @@ fn first_of(seed: u64) -> Option<Sequel> {
         )),
         _ => None,
     }
+}
+
+/// Nobody reads it, but its changes take memory in every recovery.
+pub fn storms_with_the_feed(world: &mut World) {
+    world.operator().await_service();
+    world.operator().demand_recovery(false);
+    let command = format!(
+        "FEED ON MEMORY {}",
+        [1, 5, 25][world.setup.seed as usize % 3]
+    );
+    let client = world.listen(0, &command);
+    world.run_until(world.recovery_timeout(), |it| !it.heard(client).is_empty());
+    assert_eq!(world.heard(client), [Reply::Status("OK".into())]);
+    storms(world)
 }
 
 /// One or two servers, and all but one coordinator, may die for good.

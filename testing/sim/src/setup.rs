@@ -38,6 +38,8 @@ pub struct Setup {
     pub scrub_timeouts: u32,
     /// And how many a lost replica waits for its backup to return.
     pub repair_timeouts: u32,
+    /// The nodes take themselves to be in a crowd.
+    pub yield_cpu: bool,
     /// The usual most that a message, a disk job, a request to the store and a process's turn take.
     pub network_latency: Duration,
     pub disk_latency: Duration,
@@ -152,7 +154,19 @@ impl Setup {
         }
     }
 
-    /// The same with a machine for each node, and a network that is quick beside the failure timeout.
+    /// With room for trades, and now and then with jobs.
+    pub fn for_events(seed: u64) -> Setup {
+        let setup = Setup {
+            mixed_builds: false,
+            ..Setup::for_convoys(seed)
+        };
+        match seed.is_multiple_of(3) {
+            true => setup.with_long_requests(),
+            false => setup,
+        }
+    }
+
+    /// As for messages, with a machine for each node, and a network that is quick beside the failure timeout.
     pub fn for_single_faults(seed: u64) -> Setup {
         let setup = Setup::for_messages(seed);
         Setup {
@@ -233,6 +247,7 @@ impl Setup {
             timing: Timing { failure_timeout },
             scrub_timeouts: rng.pick(&[2, 8, 16]),
             repair_timeouts: [0, 4, 43][(seed / 7 % 3) as usize],
+            yield_cpu: false,
             network_latency: rng.spread(failure_timeout / 4000..failure_timeout / 60),
             disk_latency: rng.spread(failure_timeout / 4000..failure_timeout / 60),
             store_latency: rng.spread(failure_timeout / 1000..failure_timeout / 16),
@@ -281,6 +296,7 @@ impl Setup {
             timing: Timing::default(),
             scrub_timeouts: 16,
             repair_timeouts: 0,
+            yield_cpu: false,
             network_latency: Duration::from_micros(200),
             disk_latency: Duration::from_micros(500),
             store_latency: Duration::from_millis(2),

@@ -3,27 +3,13 @@
 
 use crate::Tree;
 use regex::Regex;
-use std::collections::BTreeMap;
-use std::fmt::Write;
-use std::path::{Path, PathBuf};
+use std::collections::BTreeSet;
+use std::path::Path;
 
-pub const PAGE: &str = "testing/expected-failures.md";
-
-const ISSUES: &str = "docs/known-issues.md";
+const ISSUES: &str = "testing/expected-failures.md";
 
 /// Stands in an issue's comment if the issue needs a program that the tests do not have.
 const NO_TEST: &str = "no test";
-
-const INTRODUCTION: &str = "\
-# Expected failures
-
-Each of these tests shows a [known issue](../docs/known-issues.md), and is expected to fail until that is fixed.
-
-<!-- scripts/regenerate writes this page. -->
-
-| test | crate | issue |
-|---|---|---|
-";
 
 pub fn check(tree: &Tree) -> Vec<String> {
     let (tests, issues) = (tests(tree), issues(tree));
@@ -33,24 +19,14 @@ pub fn check(tree: &Tree) -> Vec<String> {
             complaints.push(format!("{ISSUES}: \"{title}\" names no test"));
         }
         let names = comment.split_whitespace().filter(|_| *comment != NO_TEST);
-        for name in names.filter(|name| !tests.contains_key(name)) {
+        for name in names.filter(|name| !tests.contains(name)) {
             complaints.push(format!("{ISSUES}: there is no test {name}"));
         }
     }
-    for name in tests.keys().filter(|it| title_of(it, &issues).is_none()) {
+    for name in tests.iter().filter(|it| !is_named(it, &issues)) {
         complaints.push(format!("{ISSUES}: no issue names {name}"));
     }
     complaints
-}
-
-/// It has a line for each test and no counts or line numbers, so that changes seldom collide.
-pub fn page(tree: &Tree) -> String {
-    let (mut page, issues) = (INTRODUCTION.to_owned(), issues(tree));
-    for (name, folder) in tests(tree) {
-        let (folder, title) = (folder.display(), title_of(name, &issues).unwrap_or(""));
-        let _ = writeln!(page, "| `{name}` | {folder} | {title} |");
-    }
-    page
 }
 
 struct Issue<'a> {
@@ -71,21 +47,16 @@ fn issues(tree: &Tree) -> Vec<Issue<'_>> {
     issues.collect()
 }
 
-fn title_of<'a>(test: &str, issues: &[Issue<'a>]) -> Option<&'a str> {
-    let names_it = |issue: &&Issue| issue.comment.split_whitespace().any(|it| it == test);
-    issues.iter().find(names_it).map(|issue| issue.title)
+fn is_named(test: &str, issues: &[Issue]) -> bool {
+    let mut names = issues.iter().flat_map(|it| it.comment.split_whitespace());
+    names.any(|name| name == test)
 }
 
-/// By each test's name, the folder of its crate.
-fn tests(tree: &Tree) -> BTreeMap<&str, PathBuf> {
+fn tests(tree: &Tree) -> BTreeSet<&str> {
     let definition = Regex::new(r"\bfn (known_bug_\w+)").expect("it is well formed");
-    let mut tests = BTreeMap::new();
-    for (path, text) in tree.files("rs") {
-        for (_, [name]) in definition.captures_iter(text).map(|it| it.extract()) {
-            tests.insert(name, path.components().take(2).collect());
-        }
-    }
-    tests
+    let texts = tree.files("rs").map(|(_, text)| text);
+    let found = texts.flat_map(|text| definition.captures_iter(text));
+    found.map(|it| it.extract::<1>().1[0]).collect()
 }
 
 #[cfg(test)]
@@ -109,11 +80,5 @@ mod tests {
         ] {
             assert_eq!(check(&tree(code, issues)).len(), complaints, "{issues}");
         }
-    }
-
-    #[test]
-    fn the_page_gives_each_tests_crate_and_issue() {
-        let page = page(&tree("fn @x() {}", "- **A.** B. <!-- @x -->"));
-        assert!(page.ends_with("_x` | crates/a | A. |\n"), "{page}");
     }
 }

@@ -17,11 +17,12 @@ These are all the metrics that [`/metrics`](operating.md#watching) can show. Tho
 ";
 
 /// Each heading, and the files in `crates/admin/src/monitor` that export its metrics.
-const SECTIONS: [(&str, &[&str]); 4] = [
+const SECTIONS: [(&str, &[&str]); 5] = [
     ("Every process", &["metrics.rs", "mod.rs"]),
     ("Coordinators", &["coordinator.rs"]),
     ("Nodes", &["node.rs"]),
     ("Proxies", &["proxy.rs"]),
+    ("Mirrors and archivers", &["copy.rs"]),
 ];
 
 /// A call whose first string is the metric's name, and whose last argument is its help.

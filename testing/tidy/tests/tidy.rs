@@ -51,11 +51,6 @@ fn the_documentation_lists_the_metrics() {
 }
 
 #[test]
-fn the_documentation_lists_the_expected_failures() {
-    assert_current(known_issues::PAGE, known_issues::page);
-}
-
-#[test]
 fn expected_failures_and_known_issues_match() {
     assert_tidy(known_issues::check);
 }

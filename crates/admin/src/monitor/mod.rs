@@ -3,10 +3,12 @@
 //! The serving thread only copies its counters when it is asked. The rest happens on other threads.
 
 mod coordinator;
+mod copy;
 mod metrics;
 mod node;
 mod proxy;
 
+pub use copy::CopyStats;
 pub use metrics::Metrics;
 
 use crate::http::{self, NOT_FOUND, OK, Request, Response, UNAVAILABLE};

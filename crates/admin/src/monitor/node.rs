@@ -50,6 +50,12 @@ impl Snapshot for Report {
         metrics.gauge("node_live_bytes", figures.live_bytes, "Memory that live entries and the index need");
         metrics.gauge("node_used_bytes", usage.used_bytes, "Memory that its log and index take, with garbage");
         metrics.gauge("node_capacity_bytes", figures.capacity_bytes, "The most memory that may be live");
+        metrics.gauge("node_feed_bytes", usage.feed.bytes, "Memory that the feed's changes take");
+        metrics.gauge("node_feed_kept_seconds", Duration::from_millis(usage.feed.kept_ms), "The age of its oldest change, which is how far a reader may lag");
+        metrics.counter("node_feed_changes", usage.feed.changes, "Changes that it has added to the feed");
+        metrics.counter("node_feed_changes_left_out", usage.feed.left_out, "Changes for which the feed had no room");
+        metrics.counter("node_feed_changes_read", usage.feed.read, "Changes that it has given to readers");
+        metrics.counter("node_feed_gaps_read", usage.feed.behind, "Times that a reader was told to copy a slot again");
         metrics.gauge("node_log_bytes", figures.log_bytes, "One copy of its log on disk");
         metrics.gauge("node_segments", figures.segments, "Segments in its log");
         metrics.gauge("node_segments_short", figures.segments_short, "Segments of its log that lack a copy");

@@ -16,6 +16,7 @@ impl Snapshot for Stats {
         metrics.counter("proxy_evictions", self.evictions, "Clients that were disconnected for the memory that they held");
         metrics.gauge("proxy_buffer_bytes", self.buffer_bytes, "Memory for clients' requests, replies and subscriptions");
         metrics.counter("proxy_commands", counters.commands.get(), "Commands from clients");
+        metrics.histograms(("proxy_request_seconds", "command"), self.latencies.iter().cloned(), "From when a command was read until it has its reply, with all its retries");
         metrics.counter("proxy_retries", counters.retries.get(), "Attempts after a request's first");
         metrics.gauge("proxy_requests_waiting", counters.waiting.get(), "Requests that have failed at least once, and are still being tried");
         metrics.counter("proxy_timeouts", counters.timeouts.get(), "Commands that were given up, and had no effect");

@@ -7,6 +7,7 @@ use super::versions::Versions;
 use bytesize::ByteSize;
 use scatterback_protocol::admin::{Figures, IncompleteLog, NodeStatus, RecoveryReport, Status};
 use scatterback_protocol::clocks::WrongClock;
+use scatterback_protocol::culprits::{Culprit, Culprits};
 use scatterback_protocol::latency::Histogram;
 use scatterback_protocol::map::{Duty, Fault};
 use scatterback_protocol::slot::SLOT_COUNT;
@@ -132,6 +133,7 @@ pub fn render(status: &Status, all: bool) -> String {
             if all { usize::MAX } else { NODES_SHOWN_MAX },
         ));
     }
+    sections.extend(culprit_tables(&status.culprits));
     let recoveries = &status.history.recoveries;
     if !recoveries.is_empty() {
         let header =
@@ -553,6 +555,24 @@ fn recovery_row(report: &RecoveryReport) -> Vec<String> {
         *copied = format!("postponed, {} s at most", until.as_secs());
     }
     row
+}
+
+/// The quotes show where a key's name ends, and `redis-cli` reads it back from between them.
+fn culprit_tables(all: &Culprits) -> impl Iterator<Item = Vec<String>> {
+    let of = |header, list: &[Culprit], amount: fn(u64) -> String| {
+        let row = |it: &Culprit| {
+            let key = format!("\"{}\"", it.key);
+            vec![amount(it.amount), it.node.clone(), it.slot.to_string(), key]
+        };
+        (!list.is_empty()).then(|| table(header, list.iter().map(row)))
+    };
+    let hot = of("REQUESTS/S,OWNER,SLOT,HOTTEST KEYS", &all.hot_keys, |it| {
+        it.to_string()
+    });
+    let large = of("MEMORY,OWNER,SLOT,LARGEST KEYS", &all.large_keys, |it| {
+        ByteSize(it).to_string()
+    });
+    hot.into_iter().chain(large)
 }
 
 fn table(header: &str, rows: impl Iterator<Item = Vec<String>>) -> Vec<String> {

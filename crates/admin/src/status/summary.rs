@@ -321,6 +321,7 @@ pub mod tests {
             }
         };
         Status {
+            culprits: Box::default(),
             coordinator: "coordinator-0".into(),
             slots_served: SLOT_COUNT,
             ranges: nodes as usize,

@@ -66,7 +66,7 @@ impl Site {
     ) {
         let answer = move |request: &Request| match login(&request.authorization) {
             Some((name, password)) if admits(request.from, &name, &password) => {
-                self.answer(&request.path)
+                self.answer(&request.path, true)
             }
             _ => Response::text(UNAUTHORIZED, "log in as one of the cluster's users"),
         };
@@ -76,19 +76,22 @@ impl Site {
     /// Any site could have a browser read this port, by pointing a name of its own at loopback.
     pub(crate) fn answer_on_loopback(&self, request: &Request) -> Response {
         if is_beyond_dns(&request.host) {
-            self.answer(&request.path)
+            self.answer(&request.path, false)
         } else {
             Response::text(FORBIDDEN, "call this port by its address, or as localhost")
         }
     }
 
-    fn answer(&self, path: &str) -> Response {
+    fn answer(&self, path: &str, is_logged_in: bool) -> Response {
         match ASSETS.iter().find(|(name, ..)| *name == path) {
             Some(&(_, content_type, text)) => Response::of(content_type, text),
             None if path == "/data.json" => {
                 let mut feed = self.feed();
                 feed.refresh();
-                Response::of("application/json", view::of(&feed).to_string())
+                Response::of(
+                    "application/json",
+                    view::of(&feed, is_logged_in).to_string(),
+                )
             }
             None => Response::text(NOT_FOUND, "the page is at /"),
         }

@@ -27,7 +27,7 @@ struct Remark {
     text: String,
 }
 
-pub fn of(feed: &Feed) -> Value {
+pub fn of(feed: &Feed, is_logged_in: bool) -> Value {
     let mut view = json!({
         "served_by": feed.name,
         "wall_ms": feed::wall_ms(),
@@ -55,6 +55,8 @@ pub fn of(feed: &Feed) -> Value {
             "summary": summary,
             "store": status.store.members,
             "history": status.history,
+            // The names of keys are data.
+            "culprits": (is_logged_in || !status.culprits.needs_login).then_some(&status.culprits),
         });
     }
     if let Some(outage) = &feed.outage {
@@ -274,7 +276,7 @@ mod tests {
     fn view_of(answer: impl FnMut() -> Result<Status, Outage> + Send + 'static) -> Value {
         let mut feed = Feed::new("coordinator-1".into(), Box::new(answer));
         feed.refresh();
-        of(&feed)
+        of(&feed, true)
     }
 
     #[test]

@@ -528,6 +528,7 @@ impl Rig {
             boot_id: 1,
             notes: Default::default(),
             scrub_interval,
+            is_crowded: false,
         };
         let mut rig = Rig {
             backup: Backup::new(config),

@@ -38,6 +38,7 @@ impl Rig {
             boot_id: 1,
             notes: Default::default(),
             scrub_interval: Duration::from_secs(3600),
+            is_crowded: false,
         });
         let (now, out) = Default::default();
         let mut rig = Rig { backup, now, out };

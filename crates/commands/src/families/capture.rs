@@ -3,11 +3,12 @@
 
 use crate::arguments::Keyword;
 use crate::host::Access;
-use crate::outcome::{Outcome, SYNTAX, error, refused};
+use crate::outcome::{Cause, Outcome, SYNTAX, Stop, error, refused};
 use crate::request::Request;
 use crate::trades::trade_of_verdict;
 use crate::view::LOOKUP_WORK;
 use scatterback_datatypes::scan::Scan;
+use scatterback_log::CaptureStep;
 use scatterback_protocol::message::encode;
 use scatterback_protocol::trail::{Changes, CopiedAt, Still};
 use scatterback_protocol::{AssignmentId, LogId, Seq, Slot, SlotRange};
@@ -16,12 +17,15 @@ use std::time::Duration;
 /// A step looks at several entries even if it returns none.
 const STEP_WORK: usize = 64 * LOOKUP_WORK;
 
+const TOO_MANY: Stop = refused("TRYAGAIN too many slots are being captured");
+
 pub fn capture(request: &mut Request) -> Outcome {
     let is = |word, name| Keyword::new(word).as_str() == name;
     let slot = Slot::of(request.args[1]);
     request.tally.work += STEP_WORK;
     match request.args[2..] {
         [cursor, word] if is(word, "raw") => step(request, slot, cursor),
+        [b"0", word] if is(word, "feed") => begin_for_feed(request, slot),
         [word, log, after, first, last] if is(word, "follow") => {
             let bound = |it| Slot::try_from(u16::try_from(Scan::cursor(it).ok()?).ok()?).ok();
             let (first, last) = bound(first).zip(bound(last)).ok_or(SYNTAX)?;
@@ -49,7 +53,7 @@ fn step(request: &mut Request, slot: Slot, cursor: &[u8]) -> Outcome {
             request.confirm(Some(slot))?;
             let log = request.host.log();
             let begun = log.begin_capture(slot, wall_ms);
-            let (step, seq) = begun.ok_or(refused("TRYAGAIN too many slots are being captured"))?;
+            let (step, seq) = begun.ok_or(TOO_MANY)?;
             copied_at = Some(CopiedAt {
                 log: own,
                 epoch: log.assignment(slot).unwrap_or_default(),
@@ -60,16 +64,37 @@ fn step(request: &mut Request, slot: Slot, cursor: &[u8]) -> Outcome {
             step
         }
         cursor => {
+            if request.host.log().is_capture_in_doubt(slot, cursor) {
+                return Err(request.unless_blocked(Stop::Held(slot, Cause::Locked)));
+            }
             let step = request.host.log().continue_capture(slot, cursor, wall_ms);
             step.ok_or(error("NOCAPTURE the capture has been dropped: begin again"))?
         }
     };
     request.reply.array(3 + usize::from(copied_at.is_some()));
+    reply_with_step(request, step);
+    copied_at.inspect(|it| request.reply.bulk(encode(it)));
+    Ok(())
+}
+
+/// The first step of a copy that the feed is to follow. The reply ends with the copy's position, its time, and
+/// [`Changes`] that have only the losses and the calendar.
+fn begin_for_feed(request: &mut Request, slot: Slot) -> Outcome {
+    let (position, time_ms) = super::feed::position_of_copy(request, slot)?;
+    let step = (request.host.log()).begin_capture_for_feed(slot, request.clock.wall_ms);
+    let step = step.ok_or(TOO_MANY)?;
+    request.reply.array(6);
+    reply_with_step(request, step);
+    request.reply.bulk(position.to_string());
+    request.reply.integer(time_ms);
+    reply_with_changes(request, Changes::default());
+    Ok(())
+}
+
+fn reply_with_step(request: &mut Request, step: CaptureStep) {
     request.reply.bulk(step.next.unwrap_or(0).to_string());
     request.reply.integer(step.preserved_bytes);
     request.reply.bulk(step.entries);
-    copied_at.inspect(|it| request.reply.bulk(encode(it)));
-    Ok(())
 }
 
 /// Replies with [`Changes`]. If this node has another log, they only name that.
@@ -90,14 +115,18 @@ fn changes(
         }
     }
     request.tally.work += changes.entries.len();
+    reply_with_changes(request, changes);
+    Ok(())
+}
+
+fn reply_with_changes(request: &mut Request, changes: Changes) {
     let losses = request.host.log().losses().since(0).into();
     request.reply.bulk(encode(&Changes {
-        log,
+        log: own_log(request),
         losses,
         calendar: request.host.calendar(),
         ..changes
     }));
-    Ok(())
 }
 
 /// Replies with a [`Still`], and tries to keep that true for so long. Zero ends an earlier hold. It speaks for this

@@ -11,9 +11,7 @@ use crate::session::Stage;
 use crate::view::{LOOKUP_WORK, REQUEST_WORK_MAX, STEP_WORK};
 use scatterback_protocol::pubsub::{Count, Name, Poll};
 use scatterback_protocol::{FeatureLevel, Slot, Time};
-use scatterback_spec::{
-    CHANNEL_BYTES_MAX, HAS_MESSAGES, NAME_TOO_LONG, NO_KEYSPACE_EVENTS, asks_for_keyspace_events,
-};
+use scatterback_spec::{CHANNEL_BYTES_MAX, HAS_MESSAGES, NAME_TOO_LONG};
 use scatterback_spec::{Command, common_slot};
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -281,9 +279,6 @@ fn ask_all(
 
 fn add(request: &mut Request, scope: Scope) -> Outcome {
     let names = &request.args[1..];
-    if scope != Scope::Shard && asks_for_keyspace_events(names, scope == Scope::Pattern) {
-        return Err(refused(NO_KEYSPACE_EVENTS));
-    }
     await_known(request, names.iter().map(|&it| (scope, it)), Known::ToAll)?;
     let (pubsub, session) = (&mut request.shared.pubsub, &mut *request.session);
     for name in names {

@@ -1,9 +1,9 @@
 //! `CLIENT`.
 
 use crate::arguments::help;
-use crate::arguments::{Args, Keyword, excerpt, integer, parse_integer};
+use crate::arguments::{Args, Keyword, integer};
 use crate::blocking::Proxied;
-use crate::outcome::{NO_MAP, Outcome, SYNTAX, error, error_from, refused};
+use crate::outcome::{NO_MAP, Outcome, SYNTAX, error, refused};
 use crate::pubsub::Scope;
 use crate::reply::Reply;
 use crate::request::Request;
@@ -16,7 +16,10 @@ use scatterback_protocol::{Addr, LogId, Time};
 use scatterback_spec::Command;
 use scatterback_spec::Role;
 use scatterback_spec::VOUCHED_MAX;
+use scatterback_spec::clients::{Card, Filter, set_info, unblocks_with_error};
 use scatterback_spec::hello::checked_name;
+use scatterback_spec::rights::{ANY_PASSWORD, STORED};
+use scatterback_spec::tracking::{self, NO_TARGET, Options};
 use std::collections::BTreeSet;
 
 /// For `CLIENT CLUSTER`.
@@ -30,14 +33,10 @@ pub const SELECTED_MAX: usize = 10_000;
 #[derive(Default)]
 pub struct Inquiry {
     pub action: Action,
-    ids: Option<BTreeSet<u64>>,
-    addr: Option<Vec<u8>>,
-    name: Option<Vec<u8>>,
-    user: Option<Vec<u8>>,
-    kind: Option<Kind>,
-    age_s_min: u64,
-    skipped_id: Option<u64>,
+    filter: Filter,
     fenced_by: Option<Generation>,
+    /// The asker is tracked so, if the connection to which it redirects is found.
+    pub tracking: Option<Options>,
 }
 
 /// A connection's place in a series, of which only the latest may have an effect.
@@ -64,18 +63,12 @@ pub enum Action {
     KillOne,
     /// Closes the connections that came earlier in the asker's series.
     Fence,
+    /// Finds the connection that is to get the asker's invalidations.
+    Redirect,
     /// Ends a blocked command as if its time were up, or with an error.
     Unblock {
         with_error: bool,
     },
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Kind {
-    Normal,
-    Subscriber,
-    /// There are none of these.
-    Replication,
 }
 
 pub fn client(request: &mut Request) -> Outcome {
@@ -110,7 +103,14 @@ pub fn client(request: &mut Request) -> Outcome {
                 reply.integer(u8::from(known.contains(&addr.ok_or(SYNTAX)?)));
             }
         }
-        ("role", []) => reply.optional(session.role.map(|role| role.name().as_bytes())),
+        ("role", []) => match session.login.as_deref().filter(|it| it.is_stored()) {
+            Some(login) if login.rights.takes_any_password => reply.bulk(ANY_PASSWORD),
+            Some(_) => reply.bulk(STORED),
+            None if request.shared.config.users.is_empty() && !session.user().is_empty() => {
+                reply.bulk(ANY_PASSWORD)
+            }
+            None => reply.optional(session.role.map(|role| role.name().as_bytes())),
+        },
         ("role", [role]) if role.eq_ignore_ascii_case(b"read-only") => {
             session.role = session.role.min(Some(Role::ReadOnly));
             reply.ok();
@@ -121,7 +121,7 @@ pub fn client(request: &mut Request) -> Outcome {
             reply.ok();
         }
         ("setinfo", [attribute, value]) => {
-            set_info(session, attribute, value)?;
+            set_info(session.library.get_or_insert_default(), attribute, value)?;
             reply.ok();
         }
         ("witness", []) => super::witnesses::pass(request)?,
@@ -153,6 +153,8 @@ pub fn client(request: &mut Request) -> Outcome {
         ("share", [mode, shares @ ..]) => {
             super::channels::share(request, mode.eq_ignore_ascii_case(b"join"), shares)?
         }
+        (name, _) if tracking::is_subcommand(name) => crate::tracking::subcommand(request)?,
+        ("track", keys) if keys.len() <= VOUCHED_MAX => crate::tracking::track(request, keys)?,
         ("catchup", []) => super::channels::catch_up(request)?,
         ("fence", [name, generation, log]) => {
             let (name, generation) = (
@@ -167,19 +169,20 @@ pub fn client(request: &mut Request) -> Outcome {
             session.fence = Some(Box::new(fence.clone()));
             session.inquiry = Some(Box::new(Inquiry {
                 action: Action::Fence,
-                user: Some(user(session).to_vec()),
+                filter: Filter::parse(&[b"user", user(session)], session.id, false)?,
                 fenced_by: Some(fence),
-                ..Inquiry::default()
+                tracking: None,
             }));
         }
         // A node of release 0.5.0 goes by the first two, and by `VOUCH`.
-        ("waiter", [_, until, waited]) => {
+        ("waiter", [_, until, waited, options @ ..]) => {
             request.shared.waiters.announced.insert(
                 session.origin.client,
                 Proxied {
                     request: (session.id, session.requests + 1),
                     waited: nanoseconds(waited)? - Time(0),
                     has_blocked: until.eq_ignore_ascii_case(b"resumed"),
+                    wants_notice: options.iter().any(|it| it.eq_ignore_ascii_case(b"notice")),
                 },
             );
             reply.ok();
@@ -224,12 +227,16 @@ pub fn client(request: &mut Request) -> Outcome {
             }
             reply.ok();
         }
-        // No key is ever evicted.
+        ("blame", words @ [_, _, _, _]) => super::slowlog::blame(request, words)?,
+        // A master redirects as it must, whatever its client can do.
+        ("capa", [_, ..]) => reply.ok(),
+        // No client is closed to make room for data, and reads do not change the order of evictions.
         ("no-evict" | "no-touch", [switch]) => is_on(switch).map(|_| reply.ok())?,
         ("info", []) => {
-            let ids = Some([session.id].into());
+            let mut filter = Filter::default();
+            filter.ids = Some([session.id].into());
             session.inquiry = Some(Box::new(Inquiry {
-                ids,
+                filter,
                 ..Inquiry::default()
             }));
         }
@@ -237,20 +244,7 @@ pub fn client(request: &mut Request) -> Outcome {
         ("kill", [addr]) => inquire(session, Action::KillOne, &[b"addr", addr])?,
         ("kill", filters @ [_, ..]) => inquire(session, Action::Kill, filters)?,
         ("unblock", [id, how @ ..]) if how.len() < 2 => {
-            let with_error = match how
-                .first()
-                .map(|it| Keyword::new(it))
-                .as_ref()
-                .map(Keyword::as_str)
-            {
-                None | Some("timeout") => false,
-                Some("error") => true,
-                _ => {
-                    return Err(error(
-                        "ERR CLIENT UNBLOCK reason should be TIMEOUT or ERROR",
-                    ));
-                }
-            };
+            let with_error = unblocks_with_error(how)?;
             match integer(id)? {
                 ..=0 => reply.integer(0),
                 _ => inquire(session, Action::Unblock { with_error }, &[b"id", id])?,
@@ -273,97 +267,36 @@ fn is_on(switch: &[u8]) -> Outcome<bool> {
     }
 }
 
-fn set_info(session: &mut Session, attribute: &[u8], value: &[u8]) -> Outcome {
-    let shown = excerpt(attribute);
-    let place = match Keyword::new(attribute).as_str() {
-        "lib-name" => &mut session.library.get_or_insert_default()[0],
-        "lib-ver" => &mut session.library.get_or_insert_default()[1],
-        _ => return Err(error_from(format!("ERR Unrecognized option '{shown}'"))),
-    };
-    *place = checked_name(value).map(Box::from).map_err(|_| {
-        error_from(format!(
-            "ERR {shown} cannot contain spaces, newlines or special characters."
-        ))
-    })?;
+/// It must be the same user's.
+pub(crate) fn inquire_about_target(session: &mut Session, options: Options) -> Outcome {
+    let mut filter = Filter::parse(&[b"user", user(session)], session.id, false)?;
+    filter.ids = Some(options.redirect.into_iter().collect());
+    session.inquiry = Some(Box::new(Inquiry {
+        action: Action::Redirect,
+        filter,
+        fenced_by: None,
+        tracking: Some(options),
+    }));
     Ok(())
 }
 
-fn inquire(session: &mut Session, action: Action, mut filters: Args) -> Outcome {
+fn inquire(session: &mut Session, action: Action, filters: Args) -> Outcome {
     if session.role != Some(Role::Admin) {
         return Err(refused(
             "NOPERM only an admin may list or close other connections",
         ));
     }
-    let mut inquiry = Inquiry {
+    session.inquiry = Some(Box::new(Inquiry {
         action,
-        skipped_id: (action == Action::Kill).then_some(session.id),
+        filter: Filter::parse(filters, session.id, action == Action::Kill)?,
         ..Inquiry::default()
-    };
-    while let [filter, value, rest @ ..] = filters {
-        let positive = |text: &[u8]| parse_integer(text).filter(|&it| it > 0).map(|it| it as u64);
-        let lowered = Keyword::new(value);
-        filters = rest;
-        match (Keyword::new(filter).as_str(), lowered.as_str()) {
-            ("id", _) => {
-                let first =
-                    positive(value).ok_or(error("ERR client-id should be greater than 0"))?;
-                let more: Vec<_> = rest.iter().map_while(|id| positive(id)).collect();
-                filters = &rest[more.len()..];
-                inquiry.ids = Some(more.into_iter().chain([first]).collect());
-            }
-            ("addr", _) => inquiry.addr = Some(value.to_vec()),
-            ("name", _) => inquiry.name = Some(value.to_vec()),
-            ("user", _) => inquiry.user = Some(value.to_vec()),
-            ("maxage", _) => {
-                inquiry.age_s_min =
-                    positive(value).ok_or(error("ERR maxage should be greater than 0"))?
-            }
-            ("type", "normal") => inquiry.kind = Some(Kind::Normal),
-            ("type", "pubsub") => inquiry.kind = Some(Kind::Subscriber),
-            ("type", "master" | "primary" | "replica" | "slave") => {
-                inquiry.kind = Some(Kind::Replication)
-            }
-            ("type", _) => {
-                return Err(error_from(format!(
-                    "ERR Unknown client type '{}'",
-                    excerpt(value)
-                )));
-            }
-            ("skipme", answer @ ("yes" | "no")) => {
-                inquiry.skipped_id = (answer == "yes").then_some(session.id)
-            }
-            _ => return Err(SYNTAX),
-        }
-    }
-    if !filters.is_empty() {
-        return Err(SYNTAX);
-    }
-    session.inquiry = Some(Box::new(inquiry));
+    }));
     Ok(())
 }
 
 impl Inquiry {
     pub fn selects(&self, session: &Session, now: Time) -> bool {
-        let kind = if session.subscribed.is_empty() {
-            Kind::Normal
-        } else {
-            Kind::Subscriber
-        };
-        self.ids
-            .as_ref()
-            .is_none_or(|ids| ids.contains(&session.id))
-            && self
-                .addr
-                .as_ref()
-                .is_none_or(|it| it == address(session.origin.addr).as_bytes())
-            && self
-                .name
-                .as_ref()
-                .is_none_or(|name| **name == *session.name())
-            && self.user.as_ref().is_none_or(|it| it == user(session))
-            && self.kind.is_none_or(|wanted| wanted == kind)
-            && (now - session.origin.opened_at).as_secs() >= self.age_s_min
-            && self.skipped_id != Some(session.id)
+        self.filter.selects(&card(session, now))
             && self.fenced_by.as_ref().is_none_or(|later| {
                 let fence = session.fence.as_ref();
                 fence.is_some_and(|it| it.name == later.name && it.generation < later.generation)
@@ -377,57 +310,48 @@ impl Inquiry {
             Action::List => reply.text(lines),
             Action::Kill | Action::Unblock { .. } => reply.integer(selected),
             Action::Fence => reply.ok(),
-            Action::KillOne if selected > 0 => reply.ok(),
+            Action::KillOne | Action::Redirect if selected > 0 => reply.ok(),
+            Action::Redirect => reply.error(NO_TARGET),
             Action::KillOne => reply.error("ERR No such client"),
         }
     }
 }
 
-/// A line of `CLIENT LIST`. It has Redis's fields in their order, since some clients parse it by
-/// position. Those that mean nothing here are 0. It is given the memory of the connection's input, of its
-/// output, and of all of it.
+/// A line of `CLIENT LIST`. It is given the memory of the connection's input, of its output, and of all of it.
 pub fn describe(
     session: &Session,
     resp3: bool,
-    [qbuf, omem, total]: [usize; 3],
+    bytes: [usize; 3],
     is_waiting: bool,
     own_addr: Option<Addr>,
     now: Time,
 ) -> String {
-    let text = String::from_utf8_lossy;
-    let (id, addr, laddr) = (session.id, address(session.origin.addr), address(own_addr));
-    let (name, user) = (text(session.name()), text(user(session)));
-    let (last_at, last) = session.last_request;
-    let [age, idle] = [session.origin.opened_at, last_at].map(|at| (now - at).as_secs());
-    let flags = match session.transaction {
-        Some(_) => 'x',
-        None if !session.subscribed.is_empty() => 'P',
-        None if is_waiting => 'b',
-        None => 'N',
+    let card = Card {
+        own_addr: own_addr.as_ref().map(|it| it as _),
+        is_waiting,
+        resp3,
+        bytes,
+        ..card(session, now)
     };
-    let [sub, psub, ssub] = Scope::ALL.map(|scope| session.subscribed.len(scope));
-    let multi = session
-        .transaction
-        .as_ref()
-        .map_or(-1, |it| it.len() as i64);
-    let last = last.map(Command::name);
-    let cmd = last.as_ref().map_or("NULL", Keyword::as_str);
-    let (fd, resp) = (session.origin.client.0, 2 + u8::from(resp3));
-    let [library, version] = session
-        .library
-        .clone()
-        .unwrap_or_default()
-        .map(|it| text(&it).into_owned());
-    format!(
-        "id={id} addr={addr} laddr={laddr} fd={fd} name={name} age={age} idle={idle} flags={flags} \
-         db=0 sub={sub} psub={psub} ssub={ssub} multi={multi} qbuf={qbuf} qbuf-free=0 argv-mem=0 \
-         multi-mem=0 rbs=0 rbp=0 obl=0 oll=0 omem={omem} tot-mem={total} events=r cmd={cmd} \
-         user={user} redir=-1 resp={resp} lib-name={library} lib-ver={version}\n"
-    )
+    format!("{card}\n")
 }
 
-fn address(addr: Option<Addr>) -> String {
-    addr.map_or("?:0".to_owned(), |addr| addr.to_string())
+fn card(session: &Session, now: Time) -> Card<'_> {
+    let library = session.library.as_deref();
+    Card {
+        id: session.id,
+        addr: session.origin.addr.as_ref().map(|it| it as _),
+        fd: session.origin.client.0,
+        name: session.name(),
+        user: user(session),
+        age_s: (now - session.origin.opened_at).as_secs(),
+        idle_s: (now - session.last_request.0).as_secs(),
+        subscriptions: Scope::ALL.map(|scope| session.subscribed.len(scope)),
+        queued: session.transaction.as_ref().map(|it| it.len()),
+        command: session.last_request.1.map(Command::name),
+        library: library.map_or([&[]; 2], |[name, version]| [name, version]),
+        ..Card::default()
+    }
 }
 
 fn user(session: &Session) -> &[u8] {

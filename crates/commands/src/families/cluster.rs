@@ -49,6 +49,10 @@ pub fn cluster(request: &mut Request) -> Outcome {
                 .bulk(node_name(request.host.myself().ok_or(NO_MAP)?));
             return Ok(());
         }
+        ("replicas" | "slaves", [_]) => {
+            request.reply.array(0);
+            return Ok(());
+        }
         ("keyslot", [key]) => {
             request.reply.integer(Slot::of(key).index());
             return Ok(());

@@ -12,7 +12,7 @@ use std::fmt::Write;
 type Lines = Vec<(String, String)>;
 type Section = fn(&mut Request) -> Lines;
 
-const SECTIONS: [(&str, Section); 11] = [
+const SECTIONS: [(&str, Section); 12] = [
     ("Server", server),
     ("Clients", clients),
     ("Memory", memory),
@@ -25,6 +25,7 @@ const SECTIONS: [(&str, Section); 11] = [
         request.shared.stats.command_lines()
     }),
     ("Errorstats", |request| request.shared.stats.error_lines()),
+    ("Feed", feed),
     ("Cluster", |_| lines([("cluster_enabled", &1)])),
     ("Keyspace", keyspace),
     ("Scatterback", scatterback),
@@ -83,6 +84,7 @@ fn server(request: &mut Request) -> Lines {
         ("scatterback_version", &Build::own().version()),
         ("scatterback_commit", &Build::own().commit()),
         ("os", &std::env::consts::OS),
+        ("arch_bits", &usize::BITS),
         ("tcp_port", &port),
         ("uptime_in_seconds", &uptime_s),
         ("uptime_in_days", &(uptime_s / 86_400)),
@@ -114,6 +116,10 @@ fn memory(request: &mut Request) -> Lines {
         ("used_memory_scripts", &shared.scripts.footprint()),
         ("number_of_cached_scripts", &shared.scripts.len()),
         ("maxmemory", &usage.capacity_bytes),
+        (
+            "maxmemory_human",
+            &ByteSize(usage.capacity_bytes).display().iec_short(),
+        ),
         ("maxmemory_policy", &"noeviction"),
         ("mem_allocator", &"log"),
         ("log_live_entry_bytes", &usage.live_entry_bytes),
@@ -122,7 +128,30 @@ fn memory(request: &mut Request) -> Lines {
     ])
 }
 
+fn feed(request: &mut Request) -> Lines {
+    let log = request.host.log();
+    let usage = log.usage().feed;
+    lines([
+        ("feed_enabled", &u8::from(log.feed().is_on())),
+        ("feed_bytes", &usage.bytes),
+        ("feed_max_bytes", &scatterback_log::feed::bytes_max(log)),
+        ("feed_kept_ms", &usage.kept_ms),
+        ("feed_changes", &usage.changes),
+        ("feed_changes_left_out", &usage.left_out),
+        ("feed_changes_read", &usage.read),
+        ("feed_gaps_read", &usage.behind),
+    ])
+}
+
 fn stats(request: &mut Request) -> Lines {
+    [
+        counters(request),
+        request.shared.users.denials.info_lines().into(),
+    ]
+    .concat()
+}
+
+fn counters(request: &mut Request) -> Lines {
     let (shared, expired_unread) = (&*request.shared, request.host.log().usage().keys_expired);
     let (stats, subscriptions) = (&shared.stats, shared.pubsub.subscriptions());
     let log = request.host.myself().map(|it| it.log);
@@ -134,11 +163,15 @@ fn stats(request: &mut Request) -> Lines {
             &shared.census.connections_ever,
         ),
         ("total_commands_processed", &shared.census.requests),
+        (
+            "instantaneous_ops_per_sec",
+            &stats.hot_keys.requests_per_second(),
+        ),
         ("total_net_input_bytes", &stats.input_bytes),
         ("total_net_output_bytes", &stats.output_bytes),
         ("expired_keys", &(stats.expired + expired_unread)),
         ("expired_fields", &stats.expired_fields),
-        ("evicted_keys", &0),
+        ("evicted_keys", &stats.evicted),
         ("keyspace_hits", &stats.hits),
         ("keyspace_misses", &stats.misses),
         (

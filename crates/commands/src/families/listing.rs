@@ -104,6 +104,9 @@ impl Listing {
         if let Some(written) = (shared.new_keys.since(self.new_keys_from)).filter(|_| is_current) {
             let is_mine = |slot| ranges.iter().any(|it| it.contains(slot));
             let mut written = Vec::from_iter(written.filter(|it| is_mine(Slot::of(it.0))));
+            if let Some(login) = &request.session.login {
+                written.retain(|it| login.rights.may_list(it.0));
+            }
             request.tally.work += scan.filter(&mut written, |it| it.0);
             for (name, exists) in written {
                 if self.changed.insert(name.into(), exists).is_none() {

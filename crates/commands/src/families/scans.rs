@@ -415,7 +415,12 @@ pub(super) fn select<'a>(
     mut found: Vec<Found<'a>>,
     scan: &Scan,
 ) -> Outcome<Vec<&'a [u8]>> {
-    let work = scan.filter(&mut found, |found| found.key);
+    let mut work = 0;
+    if let Some(login) = &request.session.login {
+        work += found.len() * login.rights.work_for_key();
+        found.retain(|it| login.rights.may_list(it.key));
+    }
+    work += scan.filter(&mut found, |found| found.key);
     request.tally.work += work;
     if work > REQUEST_WORK_MAX {
         return Err(TOO_MUCH);
@@ -428,10 +433,10 @@ pub(super) fn select<'a>(
         is_expired,
     } in found
     {
-        if is_expired {
-            // Leaving it out says that it is gone, which looking at it makes true for good.
-            request.on_slot(Some(slot), |call| call.keys.get(key).map(drop))?;
-        } else if scan.type_name.is_none_or(|name| name.as_str() == type_name) {
+        // Leaving it out says that it is gone, which looking at it makes true for good.
+        let is_gone =
+            is_expired && request.on_slot(Some(slot), |call| Ok(call.keys.get(key)?.is_none()))?;
+        if !is_gone && scan.type_name.is_none_or(|name| name.as_str() == type_name) {
             keys.push(key);
         }
     }

@@ -92,6 +92,8 @@ fn end(request: &mut Request, slot: Slot, remedy: Remedy) -> Outcome {
     {
         return Err(Stop::Held(slot, Cause::NotReady));
     }
+    // No command could say that a refused key is served again.
+    scatterback_log::feed::interrupt(log, slot).map_err(|_| Stop::Held(slot, Cause::Cleaner))?;
     let begun = shared.endings.remove(&slot);
     let begun = begun.filter(|it| it.resume(log, remedy, wall_ms));
     let mut ending = begun.unwrap_or_else(|| Ending::new(log, slot, remedy, wall_ms));

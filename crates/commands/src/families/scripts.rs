@@ -6,9 +6,11 @@
 
 use crate::arguments::help;
 use crate::arguments::{Args, Keyword, integer};
+use crate::jobs::Series;
 use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, error, refused};
 use crate::request::Call;
 use crate::script_cache::{Compiled, Origin, ScriptCache};
+use crate::users::guard;
 use crate::view::STEP_WORK;
 use scatterback_datatypes::check_name;
 use scatterback_lua::{Answer, Invocation, Script, Server};
@@ -54,6 +56,12 @@ const RESERVED_TEXTS: [&[u8]; 4] = [
 /// Runs a script's commands.
 struct Gateway<'c, 'a, 'log> {
     call: &'c mut Call<'a, 'log>,
+    series: Series,
+    guard: Guard<'c>,
+}
+
+/// What a script may do, and how far it has come.
+struct Guard<'c> {
     /// In order, the keys of a script that may use no others (rule: confined-scripts-keep-to-their-keys).
     declared: Option<Vec<&'c [u8]>>,
     may_write: bool,
@@ -224,7 +232,7 @@ fn run(
     call.script_seed = call.script_seed.map(|seed| seed.wrapping_add(1));
     let (mut sandbox, mut reply) = (call.sandbox.take().unwrap_or_default(), Vec::new());
     call.is_scripted = true;
-    let mut gateway = Gateway {
+    let guard = Guard {
         declared: is_confined.then(|| {
             let mut sorted = keys.to_vec();
             sorted.sort_unstable();
@@ -232,18 +240,25 @@ fn run(
         }),
         replied: call.reply.written().len(),
         may_write,
-        call,
         charged: 0,
         may_vary: false,
         stop: None,
     };
+    let series = Series::default();
+    let mut gateway = Gateway {
+        call,
+        series,
+        guard,
+    };
     let (outcome, work) = sandbox.run(script, invocation, &mut gateway, &mut reply);
-    let Gateway {
+    let Gateway { series, guard, .. } = gateway;
+    let Guard {
         replied,
         charged,
         stop,
         ..
-    } = { gateway };
+    } = guard;
+    series.end(call);
     (*call.sandbox, call.is_scripted) = (Some(sandbox), false);
     call.reply.rewind(replied);
     call.reply.resp3 = invocation.resp3;
@@ -275,11 +290,11 @@ fn disown_reserved_code(reply: &mut Vec<u8>) {
     }
 }
 
-impl Gateway<'_, '_, '_> {
+impl Guard<'_> {
     /// For each command within `ONCE` until the request has a slot. The first key decides where the
     /// receipt lies, or else the first channel, so all attempts must agree on those.
-    fn keep_slot_repeatable(&mut self, command: &Command, has_key: bool) -> Outcome {
-        let is_first_message = command.publishes() && self.call.publications.is_empty();
+    fn keep_slot_repeatable(&mut self, call: &Call, command: &Command, has_key: bool) -> Outcome {
+        let is_first_message = command.publishes() && call.publications.is_empty();
         if self.may_vary && (has_key || is_first_message) {
             return Err(refused(UNREPEATABLE));
         }
@@ -288,15 +303,15 @@ impl Gateway<'_, '_, '_> {
     }
 
     /// Where the proxy or the Rust client may be the sender, it can then send the request again as a trade.
-    fn other_slot(&self) -> Stop {
-        match self.call.first_sent_ms.is_some() || self.call.is_no_hold || !self.may_write {
+    fn other_slot(&self, call: &Call) -> Stop {
+        match call.first_sent_ms.is_some() || call.is_no_hold || !self.may_write {
             true => refused(OTHER_SLOT),
             false => error(OTHER_SLOT),
         }
     }
 
     /// An error is a reply for the script. Any other stop ends it.
-    fn dispatch(&mut self, args: Args) -> Outcome {
+    fn dispatch(&mut self, call: &mut Call, args: Args) -> Outcome {
         let command = Command::find(args).map_err(|_| match Command::exists(args) {
             true => error("ERR Wrong number of args calling command from script"),
             false => error("ERR Unknown command called from script"),
@@ -309,10 +324,14 @@ impl Gateway<'_, '_, '_> {
                 "ERR Write commands are not allowed from read-only scripts.",
             ));
         }
-        if command.role_needed(args) > Some(self.call.role) {
+        if command.role_needed(args) > Some(call.role) {
             return Err(error(
                 "NOPERM the user has no permissions to run this command from a script",
             ));
+        }
+        if let Some(login) = &call.login {
+            guard::permit_in_script(login, command, args)?;
+            (call.data.keys).charge(args.len() * login.rights.work_for_key())?;
         }
         if let Some(declared) = &self.declared
             && (command.publishes()
@@ -320,48 +339,83 @@ impl Gateway<'_, '_, '_> {
         {
             return Err(refused(NOT_CONFINED));
         }
-        let needed = match self.call.keys.is_across() {
+        let needed = match call.keys.is_across() {
             true => {
-                (command.keys_in(args)).try_for_each(|it| check_name(&self.call.keys, it))?;
+                (command.keys_in(args)).try_for_each(|it| check_name(&call.keys, it))?;
                 // The keys that are only replaced are borrowed together at the end.
                 if command.effect != Effect::Replaces || !command.is_blind(args) {
-                    self.call.keys.borrow(command.keys_in(args))?;
+                    call.keys.borrow(command.keys_in(args))?;
                 }
-                self.call.slot
+                call.slot
             }
-            false if command.strays(args) => return Err(self.other_slot()),
-            false => command.slot(args).map_err(|_| self.other_slot())?,
+            false if command.strays(args) => return Err(self.other_slot(call)),
+            false => command.slot(args).map_err(|_| self.other_slot(call))?,
         };
-        let is_once = self.call.names_no_key && self.call.first_sent_ms.is_some();
-        let seeks_slot = is_once && self.call.slot.is_none();
+        let is_once = call.names_no_key && call.first_sent_ms.is_some();
+        let seeks_slot = is_once && call.slot.is_none();
         if seeks_slot {
-            self.keep_slot_repeatable(command, needed.is_some())?;
+            self.keep_slot_repeatable(call, command, needed.is_some())?;
         }
-        match (self.call.slot, needed) {
+        match (call.slot, needed) {
             (None, Some(needed)) => return Err(Stop::Held(needed, Cause::NoSlot)),
             (Some(slot), Some(needed)) if needed != slot => {
                 // It may have gone another way now that its message has a true count.
-                let has_strayed = is_once && !self.call.publications.is_empty();
+                let has_strayed = is_once && !call.publications.is_empty();
                 return Err(if has_strayed {
                     refused(UNREPEATABLE)
                 } else {
-                    self.other_slot()
+                    self.other_slot(call)
                 });
             }
             _ => {}
         }
-        let args = self.call.keys.keep_all(args)?;
-        let published = self.call.publications.len();
-        self.call.run(command, args)?;
+        let args = call.keys.keep_all(args)?;
+        let published = call.publications.len();
+        call.run(command, args)?;
         // This run only finds the slot, which must not depend on the number of subscribers.
-        if seeks_slot && self.call.publications.len() > published {
-            self.call.reply.rewind(self.replied);
-            self.call.reply.integer(0);
+        if seeks_slot && call.publications.len() > published {
+            call.reply.rewind(self.replied);
+            call.reply.integer(0);
         }
-        self.call
-            .stats
-            .count(command, 0, &self.call.data.reply.written()[self.replied..]);
+        call.stats
+            .count(command, 0, &call.data.reply.written()[self.replied..]);
         Ok(())
+    }
+
+    /// Runs one of the script's commands, and returns its work. None ends the script.
+    fn run(
+        &mut self,
+        call: &mut Call,
+        command: Args,
+        (resp3, is_used): (bool, bool),
+        work: usize,
+    ) -> Option<usize> {
+        call.keys.charge(work - self.charged).ok()?;
+        if let Err(stop) = call.keys.check_deadline() {
+            self.stop = Some(stop);
+            return None;
+        }
+        let work_left = call.keys.work_left();
+        call.reply.rewind(self.replied);
+        call.reply.resp3 = resp3;
+        call.is_reply_used = is_used;
+        let outcome = self.dispatch(call, command);
+        let spent = work_left - call.keys.work_left();
+        self.charged = work + spent;
+        match outcome {
+            _ if call.reply.overflowed() => return None,
+            Ok(()) => {}
+            Err(Stop::Error(text)) => call.reply.error(&text),
+            Err(Stop::Held(..)) if Mutant::ScriptCatchesHold.is_on() => call.reply.null(),
+            Err(stop) => {
+                if matches!(stop, Stop::Held(_, Cause::NotReady)) {
+                    Mark::ScriptHeld.hit();
+                }
+                self.stop = Some(stop);
+                return None;
+            }
+        }
+        Some(spent)
     }
 }
 
@@ -373,39 +427,25 @@ impl Server for Gateway<'_, '_, '_> {
         is_used: bool,
         work: usize,
     ) -> Option<Answer<'_>> {
-        self.call.keys.charge(work - self.charged).ok()?;
-        if let Err(stop) = self.call.keys.check_deadline() {
-            self.stop = Some(stop);
-            return None;
-        }
-        let work_left = self.call.keys.work_left();
-        self.call.reply.rewind(self.replied);
-        self.call.reply.resp3 = resp3;
-        self.call.is_reply_used = is_used;
-        let outcome = self.dispatch(command);
-        let spent = work_left - self.call.keys.work_left();
-        self.charged = work + spent;
-        match outcome {
-            _ if self.call.reply.overflowed() => return None,
-            Ok(()) => {}
-            Err(Stop::Error(text)) => self.call.reply.error(&text),
-            Err(Stop::Held(..)) if Mutant::ScriptCatchesHold.is_on() => self.call.reply.null(),
-            Err(stop) => {
-                if matches!(stop, Stop::Held(_, Cause::NotReady)) {
-                    Mark::ScriptHeld.hit();
-                }
-                self.stop = Some(stop);
-                return None;
-            }
-        }
+        let run = |call: &mut Call| self.guard.run(call, command, (resp3, is_used), work);
+        let spent = self.series.run(self.call, run)?;
         Some(Answer {
-            reply: &self.call.reply.written()[self.replied..],
+            reply: &self.call.reply.written()[self.guard.replied..],
             work: spent,
         })
     }
 
+    fn log(&mut self, level: u8, text: &[u8]) {
+        (self.series).run(self.call, |call| call.keys.logged().add(level, text));
+    }
+
     fn permits(&self, args: &[&[u8]]) -> Option<bool> {
         let command = Command::find(args).ok()?;
-        Some(command.role_needed(args) <= Some(self.call.role))
+        let by_rules = self
+            .call
+            .login
+            .iter()
+            .all(|it| it.rights.check(command, args).is_ok());
+        Some(by_rules && command.role_needed(args) <= Some(self.call.role))
     }
 }

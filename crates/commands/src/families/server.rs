@@ -1,13 +1,15 @@
 //! Commands about the node.
 
 use crate::arguments::{Args, Keyword, excerpt, help, integer};
+use crate::definitions::{self, Change};
 use crate::glob;
-use crate::outcome::{Outcome, TOO_MUCH, error, error_from};
+use crate::outcome::{Outcome, Stop, TOO_MUCH, error, error_from};
 use crate::reply::Reply;
 use crate::request::Request;
 use crate::stats::Stats;
 use scatterback_datatypes::Call;
 use scatterback_keyspace::string;
+use scatterback_spec::settings::{SETTINGS, Setting};
 use scatterback_spec::{Command, Keys};
 
 const PATTERN_BYTES_MAX: usize = 4096;
@@ -24,9 +26,56 @@ pub fn time(call: &mut Call) -> Outcome {
 }
 
 pub fn config(request: &mut Request) -> Outcome {
-    match (Keyword::new(request.args[1]).as_str(), &request.args[2..]) {
+    definitions::change(request, |request, args| match args {
+        [_, set, name, _, ..]
+            if set.eq_ignore_ascii_case(b"set") && Setting::named(name).is_some() =>
+        {
+            parse_settings(&args[2..]).map(Some)
+        }
+        _ => config_of_node(request, args).map(|()| None),
+    })
+}
+
+/// They all change at once, or none does.
+fn parse_settings(words: Args) -> Outcome<Change> {
+    let parse = |pair: &[&[u8]]| {
+        let (Some(setting), [_, value]) = (Setting::named(pair[0]), pair) else {
+            return Err(unknown_setting(pair[0]));
+        };
+        let (name, text) = (
+            setting.name,
+            str::from_utf8(value).map_err(|_| "it is not text"),
+        );
+        text.and_then(setting.canonical)
+            .map(|it| (name, it))
+            .map_err(|why| {
+                error_from(format!(
+                    "ERR CONFIG SET failed (possibly related to argument '{name}') - {why}"
+                ))
+            })
+    };
+    words
+        .chunks(2)
+        .map(parse)
+        .collect::<Outcome<_>>()
+        .map(Change::Settings)
+}
+
+fn unknown_setting(name: &[u8]) -> Stop {
+    let name = excerpt(name);
+    error_from(format!(
+        "ERR Unknown option or number of arguments for CONFIG SET - '{name}'"
+    ))
+}
+
+fn config_of_node(request: &mut Request, args: Args) -> Outcome {
+    match (Keyword::new(args[1]).as_str(), &args[2..]) {
         ("get", patterns) if patterns.concat().len() > PATTERN_BYTES_MAX => return Err(TOO_MUCH),
         ("get", patterns @ [_, ..]) => {
+            // A wildcard shows this node's copy, so that monitoring works at a node that is cut off.
+            if patterns.iter().any(|it| Setting::named(it).is_some()) {
+                definitions::require_current(request)?;
+            }
             let (data_bytes, room_bytes) = request.host.log().data_and_room_bytes();
             let mut settings = vec![
                 ("disk-rate", request.host.disk_rate().to_string()),
@@ -46,10 +95,24 @@ pub fn config(request: &mut Request) -> Outcome {
                 ("string-bytes-max", string::CHUNKED_BYTES_MAX.to_string()),
                 ("data-bytes-max", (data_bytes + room_bytes).to_string()),
                 ("data-bytes-free", room_bytes.to_string()),
-                // Tools ask for these two before they start.
+                (
+                    "slowlog-max-len",
+                    request.shared.slowlog.entries_max.to_string(),
+                ),
+                // Tools ask for these before they start.
+                ("databases", "1".to_owned()),
+                ("timeout", "0".to_owned()),
+                ("latency-monitor-threshold", "0".to_owned()),
                 ("appendonly", "no".to_owned()),
                 ("save", String::new()),
             ];
+            if let Some(map) = request.host.map() {
+                settings.extend(
+                    SETTINGS
+                        .iter()
+                        .map(|it| (it.name, it.value(&map.definitions).to_owned())),
+                );
+            }
             let patterns: Vec<_> = patterns
                 .iter()
                 .map(|pattern| pattern.to_ascii_lowercase())
@@ -73,22 +136,21 @@ pub fn config(request: &mut Request) -> Outcome {
             request.reply.ok();
         }
         ("set", [name, size]) if Keyword::new(name).as_str() == "disk-rate" => {
-            let rate = crate::sizes::rate(&excerpt(size));
+            let rate = crate::sizes::rate(&String::from_utf8_lossy(size));
             let rate = rate.map_err(|why| error_from(format!("ERR disk-rate: {why}")))?;
             request.host.set_disk_rate(rate);
+            request.reply.ok();
+        }
+        ("set", [name, count]) if name.eq_ignore_ascii_case(b"slowlog-max-len") => {
+            request.shared.slowlog.limit(integer(count)?)?;
             request.reply.ok();
         }
         ("set", [name, us]) if name.eq_ignore_ascii_case(b"slowlog-log-slower-than") => {
             request.shared.slowlog.threshold_us = integer(us)?;
             request.reply.ok();
         }
-        ("set", [name, _, ..]) => {
-            let name = excerpt(name);
-            return Err(error_from(format!(
-                "ERR Unknown option or number of arguments for CONFIG SET - '{name}'"
-            )));
-        }
-        _ => return help(request.args, request.reply),
+        ("set", [name, _, ..]) => return Err(unknown_setting(name)),
+        _ => return help(args, request.reply),
     }
     Ok(())
 }

@@ -10,7 +10,7 @@ use crate::view::LOOKUP_WORK;
 use scatterback_datatypes::Call;
 use scatterback_protocol::COPIES;
 use scatterback_spec::NOT_AUTHENTICATED;
-use scatterback_spec::hello::{self, Wish};
+use scatterback_spec::hello;
 
 pub fn ping(call: &mut Call) -> Outcome {
     match call.args {
@@ -88,6 +88,7 @@ pub fn reset(request: &mut Request) -> Outcome {
     shared
         .pubsub
         .unsubscribe_all(&mut session.subscribed, session.origin.client);
+    shared.tracking.end(session.id);
     *session = Session {
         has_hung_up: session.has_hung_up,
         ..Session::new(session.id, session.origin, &shared.config)
@@ -100,16 +101,13 @@ pub fn reset(request: &mut Request) -> Outcome {
 pub fn hello(request: &mut Request) -> Outcome {
     request.session.greets_as_go_redis =
         Some(request.args[0] == b"hello" && request.args.get(2).is_none_or(|it| it != b"AUTH"));
-    let (resp3, mut options) = hello::parse(request.args, request.reply.resp3).map_err(error)?;
-    let mut new_name = None;
-    while let Some(wish) = hello::next_wish(&mut options)? {
-        match wish {
-            Wish::Name(name) => new_name = Some(name),
-            Wish::Login(user, password) => auth::log_in(request, user, password)?,
-        }
+    let (resp3, options) = hello::parse(request.args, request.reply.resp3).map_err(error)?;
+    let wishes = hello::wishes(options)?;
+    if let Some((user, password)) = wishes.login {
+        auth::log_in(request, user, password)?;
     }
     request.session.role.ok_or(refused(NOT_AUTHENTICATED))?;
-    if let Some(name) = new_name {
+    if let Some(name) = wishes.name {
         request.session.name = Some(Box::new(name.into()));
     }
     request.reply.resp3 = resp3;

@@ -5,7 +5,7 @@ use crate::arguments::{Args, Keyword};
 use crate::jobs::{self, Task};
 use crate::lookahead::{self, DRY_RUN_WORK};
 use crate::outcome::{Outcome, Stop, error, error_from, refused};
-use crate::parser::REQUEST_BYTES_MAX;
+use crate::parser::{REQUEST_BYTES_MAX, TRANSACTION_TOO_LARGE};
 use crate::receipts::{self, RequestId};
 use crate::request::{Call, Request};
 use crate::session::Session;
@@ -35,6 +35,8 @@ pub struct Transaction {
     bytes: usize,
     /// A command could not be queued, so none may run.
     spoiled: bool,
+    /// Its user's rules have changed since it began.
+    pub is_outdated: bool,
 }
 
 #[derive(Clone)]
@@ -221,6 +223,13 @@ impl Transaction {
         }
     }
 
+    /// Whether it names no key, and has such a command.
+    pub(crate) fn is_keyless_with(&self, is_wanted: impl Fn(&Command, Args) -> bool) -> bool {
+        let arena = Bump::new();
+        self.queued.iter().all(|it| it.slot.is_none())
+            && (self.queued.iter()).any(|it| is_wanted(it.command, self.args(it, &arena)))
+    }
+
     pub fn footprint(&self) -> usize {
         self.bytes
     }
@@ -332,11 +341,16 @@ impl Transaction {
         if self.is_batch() {
             call.keys.begin_batch();
         }
-        self.queued.iter().try_for_each(|queued| {
-            call.keys.check_deadline()?;
-            call.keys.begin_command();
-            call.run(queued.command, self.args(queued, call.keys.arena()))
-        })
+        let mut series = jobs::Series::default();
+        let outcome = self.queued.iter().try_for_each(|queued| {
+            series.run(call, |call| {
+                call.keys.check_deadline()?;
+                call.keys.begin_command();
+                call.run(queued.command, self.args(queued, call.keys.arena()))
+            })
+        });
+        series.end(call);
+        outcome
     }
 }
 
@@ -367,7 +381,7 @@ fn push(request: &mut Request, command: &'static Command, slot: Option<Slot>) ->
             .sum::<usize>();
         if transaction.bytes > REQUEST_BYTES_MAX {
             spoil(request.session);
-            return Err(error("ERR the transaction is too large"));
+            return Err(error(TRANSACTION_TOO_LARGE));
         }
         let first = transaction.arguments.len();
         for arg in request.args {

@@ -14,8 +14,10 @@ use crate::view::FRESH_BYTE_WORK;
 use crate::waits::{BACKED_UP, BACKLOG_MAX, HOLD_MAX, WAITED_IN_VAIN};
 use crate::written::admission;
 use bytesize::ByteSize;
+use scatterback_keyspace::changes;
 use scatterback_keyspace::loan::{CALLED_IN, Loan, Terms};
 use scatterback_keyspace::plan::Sizes;
+use scatterback_log::feed::Change;
 use scatterback_log::{Log, Rank};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::ALONE;
@@ -30,6 +32,11 @@ use std::time::Duration;
 /// That must not take another run, whose stamp would expire too.
 const KEPT_FOR_NEW_STAMP: Duration = Duration::from_millis(250);
 pub const KILLED: &str = "ERR Script killed by user with SCRIPT KILL, and has had no effect";
+
+/// Whether this is the refusal of a job that was killed, or has met a limit.
+pub fn is_stopped(stop: &Stop) -> bool {
+    !stop.is_for_size() && matches!(stop, Stop::Refused(why) if why.ends_with("has had no effect"))
+}
 
 pub struct Job {
     /// It keeps this through all its runs, and so in the end is the oldest.
@@ -107,7 +114,7 @@ pub fn perform<'a>(
     task: Task<'a, '_>,
 ) -> Outcome {
     if slot.is_none() && request.session.front.job.is_none() && task.has_function() {
-        crate::families::functions::require_current(request)?;
+        crate::definitions::require_current(request)?;
     }
     let present_ms = request.clock.wall_ms;
     request.clock.wall_ms = reruns::wall_ms(request);
@@ -403,7 +410,7 @@ impl Job {
 
     fn judge(
         &mut self,
-        it: Report,
+        mut it: Report,
         run: &Run,
         host: &mut dyn Host,
         shared: &mut Shared,
@@ -439,8 +446,11 @@ impl Job {
             None => it.plan,
         };
         let only_removes = it.output.summary.only_removes;
+        // The feed may have been turned on since it began.
+        let changes = it.output.summary.changes.take();
+        let change = changes.map_or_else(Change::missing, |it| it.own);
         Finished {
-            commit: plan.map(|plan| Commit::new(plan, only_removes, host.log())),
+            commit: plan.map(|plan| Commit::new(plan, change, only_removes, host.log())),
             output: it.output,
             is_outdated,
             is_handed_over: false,
@@ -453,7 +463,9 @@ impl Job {
         let Stage::Finished(run, finished) = &mut self.stage else {
             unreachable!("it has finished")
         };
-        if finished.is_outdated && !is_broken {
+        // The clock may have leapt before the job began, and been corrected since (rule: clocks-are-outvoted).
+        let was_early = finished.output.summary.passed_ms > request.clock.wall_ms;
+        if (finished.is_outdated || was_early) && !is_broken {
             return Err(self.run_again_at_a_later_time(request));
         }
         if is_broken || finished.may_revive(request.host) {
@@ -547,7 +559,8 @@ impl Finished {
         let output = &self.output;
         let writes = self.commit.iter().flat_map(Commit::last_record);
         call.keys.adopt(&output.summary, writes);
-        self.commit.as_ref().map_err(Stop::clone)?;
+        let commit = self.commit.as_ref().map_err(Stop::clone)?;
+        changes::adopt(&mut call.keys, || commit.change.rest());
         call.named.clone_from(&output.named);
         call.publications.clone_from(&output.publications);
         if call.first_sent_ms.is_some() && call.slot.is_some() {

@@ -13,18 +13,21 @@
 //! | `reruns` | what keeps a request from being held and run again for ever |
 //! | `task` | what a request is to do, on either thread |
 //! | `run` | what happens on the job's thread |
+//! | `series` | freeing the garbage of a long script or transaction |
 //! | this one | all of a node's jobs: whose turn it is, and who waits for them |
 
 mod course;
 mod reruns;
 mod run;
+mod series;
 mod task;
 
-pub(crate) use course::KILLED;
 pub use course::perform;
+pub(crate) use course::{KILLED, is_stopped};
 pub use reruns::Reruns;
 pub use run::Reach;
 pub use scatterback_workers::{Limits, Pace};
+pub(crate) use series::Series;
 pub use task::Task;
 pub(crate) use task::Words;
 

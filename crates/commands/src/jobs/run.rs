@@ -2,14 +2,14 @@
 
 use super::task::OwnedTask;
 use crate::blocking::Attempt;
-use crate::outcome::{Outcome, TOO_MUCH};
+use crate::outcome::{Outcome, reply_too_large};
 use crate::pubsub::{PubSub, Publication};
 use crate::receipts::{self, Ledger};
 use crate::reply::Reply;
 use crate::request::Call;
 use crate::script_cache::ScriptCache;
 use crate::stats::Stats;
-use crate::view::{Summary, View};
+use crate::view::{Summary, View, notes};
 use crate::written::{Named, dating};
 use bumpalo::Bump;
 use scatterback_datatypes as datatypes;
@@ -47,7 +47,7 @@ pub struct Brief {
 }
 
 /// What it takes over from the [`Call`] that the serving thread would have made.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct Setting {
     slot: Option<Slot>,
     names_no_key: bool,
@@ -55,6 +55,7 @@ pub struct Setting {
     is_no_hold: bool,
     script_seed: Option<u64>,
     role: Role,
+    login: Option<std::sync::Arc<crate::users::Login>>,
     first_sent_ms: Option<u64>,
     is_map_behind: bool,
     is_ordered: bool,
@@ -63,6 +64,7 @@ pub struct Setting {
     may_chunk: bool,
     level: FeatureLevel,
     calendar: Calendar,
+    classes: scatterback_protocol::events::Classes,
     resp3: bool,
 }
 
@@ -105,6 +107,7 @@ impl Setting {
             is_no_hold: call.is_no_hold,
             script_seed: call.script_seed,
             role: call.role,
+            login: call.login.clone(),
             first_sent_ms: call.first_sent_ms,
             is_map_behind: call.is_map_behind,
             is_ordered: call.is_ordered,
@@ -113,6 +116,7 @@ impl Setting {
             may_chunk: call.keys.may_chunk,
             level: call.keys.level,
             calendar: call.keys.calendar,
+            classes: notes::classes(&call.keys),
             resp3: call.reply.resp3,
         }
     }
@@ -127,6 +131,7 @@ impl Brief {
         (keys.may_tie, keys.bytes_max) = (setting.may_tie, self.bytes_max);
         (keys.may_chunk, keys.level) = (setting.may_chunk, setting.level);
         keys.calendar = setting.calendar;
+        notes::open(&mut keys, setting.classes);
         let mut reply = Reply::of_at_most(self.reply_bytes_max);
         reply.resp3 = setting.resp3;
         let (mut stats, mut named) = (Stats::default(), Named::default());
@@ -148,6 +153,7 @@ impl Brief {
             is_settling: setting.is_settling,
             script_seed: setting.script_seed,
             role: setting.role,
+            login: setting.login,
             publications: Vec::new(),
             is_repeated: false,
             is_map_behind: setting.is_map_behind,
@@ -164,20 +170,19 @@ impl Brief {
             receipts_kept: Duration::ZERO,
         };
         let mut in_receipt = None;
-        let plan = (self.task.borrow(&arena).run(&mut call))
-            .and_then(|()| (!call.reply.overflowed()).then_some(()).ok_or(TOO_MUCH))
-            .and_then(|()| {
-                if let Some((client, seq)) = self.receipt.filter(|_| setting.slot.is_some()) {
-                    let reply = call.data.reply.written();
-                    in_receipt =
-                        receipts::save_in_parts(&mut call.data.keys, (&client, seq), reply)?;
-                }
-                call.named.shrink();
-                if let Some(date) = self.date {
-                    dating::date(call.data.keys.writes_mut(), call.data.named, date);
-                }
-                call.keys.plan(self.sizes)
-            });
+        let outcome = self.task.borrow(&arena).run(&mut call);
+        let too_large = || Err(reply_too_large(self.reply_bytes_max));
+        let plan = (call.reply.overflowed().then(too_large).unwrap_or(outcome)).and_then(|()| {
+            if let Some((client, seq)) = self.receipt.filter(|_| setting.slot.is_some()) {
+                let reply = call.data.reply.written();
+                in_receipt = receipts::save_in_parts(&mut call.data.keys, (&client, seq), reply)?;
+            }
+            call.named.shrink();
+            if let Some(date) = self.date {
+                dating::date(&mut call.data.keys, call.data.named, date);
+            }
+            call.keys.plan(self.sizes)
+        });
         let (summary, publications) = (call.data.keys.into_summary(), call.publications);
         reply.bytes.shrink_to_fit();
         let output = Output {

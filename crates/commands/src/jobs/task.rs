@@ -13,6 +13,8 @@ use std::sync::Arc;
 
 /// How much of a large request is copied in one turn.
 const TURN_BYTES: usize = 512 << 10;
+/// Each turn goes through all its words anyway, which costs as much as copying so many bytes for each.
+const TURN_BYTES_PER_WORD: usize = 32;
 
 /// It borrows from the request.
 #[derive(Clone, Copy)]
@@ -107,9 +109,10 @@ impl<'a> Task<'a, '_> {
     pub(super) fn copy_some(self, Words { text, ends }: &mut Words) -> (usize, bool) {
         let (words, before) = (self.words(), text.len());
         text.reserve_exact(words.iter().map(|it| it.len()).sum::<usize>() - before);
+        let end = before + TURN_BYTES.max(words.len() * TURN_BYTES_PER_WORD);
         for word in &words[ends.len()..] {
             let rest = &word[text.len() - ends.last().unwrap_or(&0)..];
-            let room = before + TURN_BYTES - text.len();
+            let room = end - text.len();
             text.extend_from_slice(&rest[..rest.len().min(room)]);
             if rest.len() > room {
                 break;

@@ -33,6 +33,9 @@ const NAMED_AT_ONCE: usize = TURN_WORK / KEY_WORK;
 const AWAITED_MAX: usize = 4096;
 /// A few commands on deep trees need no more runs.
 const FEW_RUNS: u32 = 16;
+/// A large attempt waits for a quarter of its age, up to this. With a fixed bound, one that takes long enough would
+/// always meet a longer silence, and never end ([why](../../../../journal/hunt-users-and-events.md)).
+const LARGE_PATIENCE_MAX: Duration = Duration::from_secs(4);
 /// About what a copy takes beyond its own bytes.
 const COPY_BYTES: usize = 128;
 
@@ -128,6 +131,8 @@ pub struct Progress {
     pub marks: Arc<BTreeMap<Vec<u8>, u64>>,
     /// A participant has said no, perhaps with an error for the client.
     pub failure: Option<Option<String>>,
+    /// The latest of the lenders' clocks, which is its time in the feed (rule: trades-have-one-time).
+    pub clock_ms: Option<u64>,
     pub runs: u32,
     /// So many have lacked keys or pages since one has waited for them.
     runs_lacking_keys: u32,
@@ -164,6 +169,7 @@ pub struct Party {
     pub wanted: WriteList,
     pub unsent: VecDeque<WriteList>,
     pub riders: Vec<Rider>,
+    pub events: Option<scatterback_protocol::events::Events>,
 }
 
 impl Attempts {
@@ -291,6 +297,10 @@ impl Attempts {
                     woken.extend(it.client);
                 }
             }
+            if it.progress.bytes > BATCH_BYTES {
+                let earned = ((now - it.began) / 4).min(LARGE_PATIENCE_MAX);
+                it.terms.patience = it.terms.patience.max(earned);
+            }
             it.follow_job();
             if may_let_read {
                 it.let_read_if_long(now);
@@ -414,11 +424,13 @@ impl Progress {
                 ref entries,
                 ref marks,
                 written_ago_ns,
+                clock_ms,
             } if round == party.round => {
                 if *party.loan.get_or_insert(loan) != loan {
                     self.failure.get_or_insert(None);
                 }
                 party.heard_at = now;
+                self.clock_ms = self.clock_ms.max(clock_ms);
                 if let Some(ago_ns) = written_ago_ns {
                     // This node's own loans go by its own clock.
                     let written_at = match loan.0 == trade.log {
@@ -473,7 +485,7 @@ impl Attempt {
     }
 
     pub fn be_patient(&mut self, patience: Duration) {
-        self.terms.patience = patience.clamp(self.terms.patience, PATIENCE_MAX);
+        self.terms.patience = self.terms.patience.max(patience.min(PATIENCE_MAX));
     }
 
     /// Borrows the keys for which its job waits.
@@ -570,6 +582,7 @@ impl Attempt {
                 let writes = party.unsent.pop_front_if(|_| is_last || !is_at_end);
                 let writes = writes.unwrap_or_default();
                 let riders = (self.riders > 0).then(|| std::mem::take(&mut party.riders));
+                let events = party.events.take_if(|_| is_last);
                 let may_have_expiries = writes.bytes() > 0 || own_writes.bytes() == 0;
                 TradeStep::Prepare(Prepare {
                     round: party.round,
@@ -590,6 +603,7 @@ impl Attempt {
                         .filter(|_| is_last && may_have_expiries),
                     claim,
                     riders,
+                    events,
                 })
             }
         };

@@ -3,8 +3,8 @@
 
 use super::attempt::{Attempt, Phase};
 use super::convoy::{Exit, Rider, Seat, as_request, merged};
-use super::run::{Finding, Ran, Run, in_parts};
-use super::{BATCH_BYTES, POLL, TURN_WORK};
+use super::run::{Finding, Ran, Run, pack};
+use super::{POLL, TURN_WORK};
 use crate::host::{Access, Writes};
 use crate::outcome::{Cause, Outcome, Stop};
 use crate::receipts;
@@ -222,13 +222,14 @@ impl Cargo {
         work: &mut usize,
         context: &mut Context,
     ) -> Outcome<Finding> {
-        let (caller, progress) = (rider.caller, &attempt.progress);
+        let (caller, progress) = (&rider.caller, &attempt.progress);
         let run = Run {
             borrowed: progress.borrowed.clone().expect("it has begun"),
             marks: progress.marks.clone(),
             new_ids: self.new_ids.clone(),
             receipt: None,
             guesses: false,
+            time_ms: None,
             date: rider.attempt.stamp.steady_date(context.clock.now),
             has_script: rider.attempt.terms.needs.has_script,
             supply: None,
@@ -237,6 +238,7 @@ impl Cargo {
         let mut session = Session {
             id: caller.id,
             role: caller.role,
+            login: caller.login.clone(),
             no_hold: caller.no_hold,
             is_ordered: caller.is_ordered,
             requests: rider.attempt.request,
@@ -316,14 +318,18 @@ impl Cargo {
                 });
             }
         }
-        let part_bytes = BATCH_BYTES.min(context.host.log().value_bytes_max());
         let shares = (std::mem::take(&mut self.writes).into_iter())
-            .map(|(slot, all)| (slot, in_parts(last_of_each(all), part_bytes)));
+            .map(|(slot, all)| (slot, last_of_each(all)));
+        let (time_ms, most) = (
+            attempt.progress.clock_ms,
+            context.host.log().value_bytes_max(),
+        );
+        let shares = pack(shares, &mut summary, (self.home, time_ms), most);
         let ran = Ran {
             summary,
             ..Ran::default()
         };
-        attempt.prepare(&mut context.shared.trades, ran.into(), shares.collect());
+        attempt.prepare(&mut context.shared.trades, ran.into(), shares);
     }
 
     /// All have voted. Returns the number of the record, if the riders have their replies.
@@ -446,12 +452,13 @@ fn last_of_each(all: WriteList) -> WriteList {
     if all.iter().nth(1).is_none() {
         return all;
     }
+    let arena = bumpalo::Bump::new();
     let (mut places, mut last) = (BTreeMap::new(), Vec::<Write>::new());
     for write in all.iter() {
         let place = *places.entry(write.key).or_insert(last.len());
         match last.get_mut(place) {
             Some(it) => {
-                let dates = write.dates.and(it.dates);
+                let dates = crate::written::dating::of_both(it.dates, write.dates, &arena);
                 *it = Write { dates, ..write };
             }
             None => last.push(write),

@@ -88,10 +88,11 @@ pub(super) struct Rider {
 }
 
 /// What its commands see of a rider's connection.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(super) struct Caller {
     pub id: u64,
     pub role: Option<Role>,
+    pub login: Option<std::sync::Arc<crate::users::Login>>,
     pub resp3: bool,
     pub no_hold: bool,
     pub is_ordered: bool,
@@ -210,6 +211,7 @@ impl Convoys {
             caller: Caller {
                 id: session.id,
                 role: session.role,
+                login: session.login.clone(),
                 resp3: request.reply.resp3,
                 no_hold: session.no_hold,
                 is_ordered: session.is_ordered,

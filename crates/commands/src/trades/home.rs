@@ -20,7 +20,10 @@ use crate::waits::{BACKLOG_MAX, OWED, WAITED_IN_VAIN};
 use crate::written::{Timed, Verdict, admission};
 use scatterback_datatypes::NAME_TAKEN;
 use scatterback_keyspace::borrowed::{Borrowed, tie_share};
+use scatterback_keyspace::changes;
+use scatterback_log::feed::Change;
 use scatterback_log::{Kind, Write, WriteList};
+use scatterback_protocol::events::Events;
 use scatterback_protocol::message::encode;
 use scatterback_protocol::stamp::{LATE, Undated};
 use scatterback_protocol::trade::TradeId;
@@ -28,6 +31,9 @@ use scatterback_protocol::{ALONE, Slot, Time};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
+
+/// One slot's events go to its owner in one message. That is about 100,000, and more close their subscribers.
+const SHARED_EVENTS_MAX: usize = 4 << 20;
 
 /// An attempt that has been getting on for so long is not held up by a fault.
 const LONG: Duration = Duration::from_secs(1);
@@ -207,7 +213,7 @@ impl Attempt {
             let is_long = progress.bytes > BATCH_BYTES || self.began + LONG <= self.alive_at;
             // A long one has much to lose. A death still frees its keys, by the next map.
             if progress.bytes > BATCH_BYTES {
-                self.terms.patience = PATIENCE_MAX;
+                self.terms.patience = self.terms.patience.max(PATIENCE_MAX);
             }
             match progress.failure.take() {
                 Some(Some(refusal)) if refusal == LATE && request.standing.is_forwarded => {
@@ -323,6 +329,7 @@ impl Attempt {
             progress.last_run_began = request.clock.now;
             Arc::new(Run {
                 date: self.stamp.steady_date(request.clock.now),
+                time_ms: progress.clock_ms,
                 guesses: guesses && progress.bytes < limits.bytes / 2,
                 borrowed: progress.borrowed.clone().expect("it has begun"),
                 marks: progress.marks.clone(),
@@ -356,7 +363,7 @@ impl Attempt {
             outcome => {
                 progress.phase = Phase::Running(run);
                 if let Err(Stop::Held(_, Cause::OwnJob)) = outcome {
-                    self.terms.patience = PATIENCE_MAX;
+                    self.be_patient(PATIENCE_MAX);
                     self.have_judged();
                 }
                 outcome.map(|()| None)
@@ -411,6 +418,16 @@ impl Attempt {
         };
         let progress = &mut self.progress;
         progress.unasked = progress.parties.keys().copied().filter(must_vote).collect();
+        if !ran.summary.events.classes().is_empty() {
+            let mut events = (ran.summary.events).by_slot(shares.keys().copied().chain([home]));
+            for slot in shares.keys() {
+                let mut share = events.remove(slot).expect("each slot has one");
+                share.give_up_beyond(SHARED_EVENTS_MAX);
+                progress.parties.entry(*slot).or_default().events = Some(share);
+            }
+            let none = Events::of(ran.summary.events.classes());
+            ran.summary.events = events.remove(&home).unwrap_or(none);
+        }
         progress.end_borrowing(
             Phase::Voting(ran, writes),
             &mut trades.attempts.spent_copies,
@@ -445,6 +462,7 @@ impl Attempt {
             shared.written.named.clone_from(&named);
             match lender::judge((trade, home), claim, now, host, shared) {
                 Verdict::InTime => {}
+                Verdict::Unsettled(keys) if keys.is_empty() => return Some(Err(Stop::Unfinished)),
                 Verdict::Unsettled(_) => return Some(Err(Stop::Held(home, Cause::NotReady))),
                 Verdict::Late => {
                     progress.failure = Some(Some(LATE.into()));
@@ -456,14 +474,19 @@ impl Attempt {
             return Some(Err(Stop::Held(home, Cause::Backlog)));
         }
         // Each key has met the rule on late writes as of when it was locked.
-        (request.standing.stamp.seen, request.standing.number) = (Time::NEVER, 0);
-        let (writes, mut is_adopted) = (tie_share(writes.clone(), true, host.log(), home), false);
+        (request.standing.is_judged, request.standing.number) = (true, 0);
+        let (mut writes, mut change) = (writes.clone(), None);
+        Change::take_from(&mut writes, &mut change);
+        let (writes, mut is_adopted) = (tie_share(writes, true, host.log(), home), false);
         request.host.log().locks.running = Some(trade);
         request.standing.sent_by = Some(self.sent_by);
         let outcome = request.on_slot(Some(home), |call| {
             receipts::run_once(call, id, |call| {
                 is_adopted = true;
                 call.keys.adopt(&ran.summary, writes.iter());
+                if writes.iter().any(|it| Slot::of(it.key) == home) {
+                    changes::adopt(&mut call.keys, || change.unwrap_or_else(Change::missing));
+                }
                 call.named.clone_from(&named);
                 call.publications.clone_from(&ran.publications);
                 if id.is_some() {
@@ -521,7 +544,7 @@ impl Attempt {
         }
         self.end(&mut request.shared.trades);
         request.shared.trades.counts.repeated += 1;
-        self.be_patient(2 * self.terms.patience);
+        self.terms.patience = PATIENCE_MAX.min(2 * self.terms.patience);
         *self = Attempt {
             slow: self.slowest(),
             ..Attempt::begin(request, self.id.home, self.id.began_ms, self.terms)

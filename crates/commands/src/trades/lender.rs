@@ -5,13 +5,15 @@ use crate::commit::{Obstacle, awaits_disk_room, current, fetch, stage};
 use crate::departed::Wanted;
 use crate::gate;
 use crate::host::{Host, Writes};
-use crate::outcome::{Outcome, Stop, refused};
+use crate::outcome::{Cause, Outcome, Stop, refused};
 use crate::shared::Shared;
 use crate::waits::OWED;
 use crate::written::dating::{self, Place};
+use crate::written::listing::Sheets;
 use crate::written::{Class, Named, Timed, Verdict, hash};
 use scatterback_keyspace::borrowed::tie_share;
 use scatterback_keyspace::survey;
+use scatterback_log::feed::{Change, with_change};
 use scatterback_log::{Gap, Grip, Kind, Log, RunningCommit, Write, WriteList, decision_key};
 use scatterback_probes::Mutant;
 use scatterback_protocol::checksum::checksum;
@@ -61,6 +63,10 @@ struct Loan {
     /// How many riders of a convoy it has judged, and those of them that it refuses.
     judged: usize,
     left_out: Vec<(u32, String)>,
+    /// The feed's clock when it began.
+    began_ms: u64,
+    /// As much of the trade's change as has come.
+    change: Option<Change>,
 }
 
 impl Loans {
@@ -74,6 +80,12 @@ impl Loans {
 
     pub fn id_of(&self, trade: TradeId, slot: Slot) -> Option<LoanId> {
         Some(self.open.get(&trade)?.1.get(&slot)?.id)
+    }
+
+    /// No trade that has yet to write to these slots will have an earlier time in the feed (rule: trades-have-one-time).
+    pub fn first_ms(&self, slots: SlotRange) -> Option<u64> {
+        let loans = (self.open.values()).flat_map(|it| it.1.range(slots.first..=slots.last));
+        loans.map(|it| it.1.began_ms).min()
     }
 
     /// Whether no key of this loan has changed since it was lent. A key that is locked does not even expire.
@@ -359,6 +371,7 @@ pub fn lend(
         id: (own, log.reserve_numbers(1 + u64::from(borrow.new_ids)).0),
         assignment: log.assignment(slot),
         began_refused,
+        began_ms: log.feed().clock_ms(),
         ..Loan::default()
     });
     if loan.round == 0 || keys.bytes() > 0 || claim.dated.is_none() {
@@ -377,6 +390,7 @@ pub fn lend(
             }
         }
     }
+    let clock_ms = log.feed().is_on().then(|| log.feed().clock_ms());
     let written_ago_ns = borrow.looks_back_ns.and_then(|span_ns| {
         let since = now.back_by_up_to(Duration::from_nanos(span_ns));
         let at = (shared.written).last_write(
@@ -388,6 +402,7 @@ pub fn lend(
     });
     let step = TradeStep::Lent {
         written_ago_ns,
+        clock_ms,
         round,
         loan: loan.id,
         marks: Vec::from_iter(entries.iter().map(|it| mark_of(it.key, host, shared))),
@@ -553,6 +568,7 @@ pub fn prepare(
     }
     if let Some(commit) = loan.commit.take() {
         trades.doubts.add(slot, commit.id(), now, ends_at);
+        (shared.notifier).note_promise((slot, commit.id()), part.events.as_ref());
         // A read that went back past this record would come before a trade that may already count.
         host.log().note_expiry_seen(0);
     }
@@ -627,8 +643,15 @@ fn leave_traces(
             final_above,
             inherited_until,
         };
-        let room = (place, host.log().part_bytes());
-        let traces = dating::traces(&shared.written.named, (date, &timed), room, host)?;
+        let unsettled = dating::unsettled_traces(&shared.written.named, place, host.log());
+        if !unsettled.is_empty() && unsettled.iter().all(|it| fetch(host, slot, it).is_ok()) {
+            return Err(Stop::Held(slot, Cause::NotReady));
+        }
+        let arena = bumpalo::Bump::new();
+        let mut sheets = Sheets::new(slot, host.log(), &arena);
+        let terms = (place, &mut sheets, host.log().part_bytes());
+        let mut traces = dating::traces(&mut shared.written, (date, &timed), terms, host)?;
+        traces.append(&mut sheets.all);
         loan.shown =
             (loan.shown).max(dating::append_traces(&traces, slot, host)?.unwrap_or_default());
     }
@@ -693,15 +716,12 @@ fn append(
 ) -> Outcome<bool> {
     let is_whole = part.is_last && loan.commit.is_none();
     let all = || {
-        tie_share(
-            WriteList::checked(&part.writes).unwrap_or_default(),
-            is_whole,
-            host.log(),
-            slot,
-        )
+        let mut writes = WriteList::checked(&part.writes).unwrap_or_default();
+        Change::take_from(&mut writes, &mut loan.change);
+        tie_share(writes, is_whole, host.log(), slot)
     };
     let writes = loan.unstaged.get_or_insert_with(all);
-    while writes.bytes() > 0 {
+    while writes.bytes() > 0 || loan.change.iter().any(|it| it.is_long(host.log())) {
         if part.only_removes && !loan.began_refused && awaits_disk_room(host) {
             return Ok(false);
         }
@@ -729,6 +749,13 @@ fn append(
             }
         }
         let log = host.log();
+        // Each message has only so long, so its part of the change is not left for the last.
+        if let Some(change) = loan.change.as_mut().filter(|it| it.is_long(log)) {
+            match log.takes_part() && change.write_ahead(log, slot) {
+                true => continue,
+                false => return Ok(false),
+            }
+        }
         let commit = match &mut loan.commit {
             Some(_) if !log.takes_part() => return Ok(false),
             Some(it) if !log.is_intact(it) => {
@@ -736,11 +763,12 @@ fn append(
             }
             commit => commit.get_or_insert_with(|| log.begin_commit(slot, Vec::new())),
         };
-        let Some(mut record) = stage(commit, (writes, sent_by), slot, final_above, host)? else {
+        let Some((mut record, count)) = stage(commit, (writes, sent_by), slot, final_above, host)?
+        else {
             return Ok(false);
         };
-        let count = record.iter().count();
-        if part.is_last && writes.iter().nth(count).is_none() {
+        let is_last = part.is_last && writes.iter().nth(count).is_none();
+        if is_last {
             record.push(Write {
                 kind: Kind::Promise,
                 value: &encode(&trade),
@@ -748,7 +776,10 @@ fn append(
             });
         }
         let (log, record) = (host.log(), Vec::from_iter(record.iter()));
-        if !pass.append_part(log, slot, &record, part.only_removes)? {
+        // A write that does not read may come right after the promise, so the change must have its place by then.
+        let change = is_last.then(|| loan.change.get_or_insert_with(Change::missing));
+        let append = |log: &mut Log| pass.append_part(log, slot, &record, part.only_removes);
+        if !with_change(log, change, append)? {
             return Ok(false);
         }
         commit.note_appended(&record);

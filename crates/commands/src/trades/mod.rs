@@ -42,6 +42,7 @@ mod settling;
 
 pub use convoy::{Ticket, drive};
 pub use home::{across, run};
+pub(crate) use order::Order;
 pub use run::Run;
 pub(crate) use settling::trade_of_verdict;
 
@@ -196,6 +197,11 @@ impl Trades {
         self.has_freed = true;
     }
 
+    /// The promises that it knows its log to have, by their slots and commits.
+    pub(crate) fn promises(&self) -> &BTreeMap<(Slot, u64), impl Sized> {
+        &self.doubts.promises
+    }
+
     /// Whether another request may be waiting for this trade, at any master.
     pub fn is_awaited(&self, ticket: &Ticket) -> bool {
         (self.attempts.held.get(&ticket.id)).is_some_and(|it| it.progress.is_wanted)
@@ -253,6 +259,11 @@ impl Trades {
     /// Whether the slot has a promise from before that time. Its trade may have been answered by then.
     pub(crate) fn has_doubt(&self, log: &Log, slot: Slot, before: Time) -> bool {
         self.doubts.has_any(log, slot, before)
+    }
+
+    /// See [`lender::Loans::first_ms`].
+    pub(crate) fn first_loan_ms(&self, slots: SlotRange) -> Option<u64> {
+        self.loans.first_ms(slots)
     }
 
     fn send_when_safe(&mut self, message: TradeMessage, has_written: bool, host: &mut dyn Host) {

@@ -6,6 +6,7 @@
 
 use crate::arguments::{Args, Keyword, integer};
 use crate::families::transactions::queued_unwatch;
+use crate::jobs::Series;
 use crate::outcome::{Outcome, SYNTAX, Stop, refused};
 use crate::request::Call;
 use bumpalo::Bump;
@@ -20,7 +21,7 @@ pub struct Order<'a> {
     pub home: Slot,
     /// A token is the key's mark, and in its lowest bit whether the key existed.
     pub watched: Vec<(&'a [u8], u64)>,
-    commands: Vec<(&'static Command, Args<'a>)>,
+    pub commands: Vec<(&'static Command, Args<'a>)>,
     is_transaction: bool,
     is_resumed: bool,
     is_roaming: bool,
@@ -155,6 +156,13 @@ impl<'a> Order<'a> {
             call.reply.array(self.commands.len());
         }
         call.attempt.is_resumed = self.is_resumed;
+        let mut series = Series::default();
+        let outcome = self.run_commands(&mut series, call);
+        series.end(call);
+        outcome
+    }
+
+    fn run_commands(&self, series: &mut Series, call: &mut Call<'a, '_>) -> Outcome {
         // The commands behind one that is held still run, so that the pages that they lack are borrowed together.
         let mut hold = Ok(());
         // One that was held may have left its collections half changed.
@@ -165,7 +173,7 @@ impl<'a> Order<'a> {
             if hold.is_err() && is_spoiled() {
                 continue;
             }
-            match call.run(command, args) {
+            match series.run_command(call, command, args) {
                 Ok(()) => {}
                 held @ Err(Stop::Held(..)) if !command.is_script() => {
                     spoiled.extend(command.keys_in(args));

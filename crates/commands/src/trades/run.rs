@@ -19,6 +19,8 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 const GUESSES_MAX: usize = 4096;
+/// Twice as many stay locked for half a minute on a busy machine, and need more than the least `--job-memory`.
+const KEYS_MAX: usize = 500_000;
 
 /// What a run needs, on either thread, and where it leaves what it has found.
 pub struct Run {
@@ -32,6 +34,8 @@ pub struct Run {
     pub(super) guesses: bool,
     /// For the entries that it writes, if they get any.
     pub(super) date: Option<scatterback_log::Date>,
+    /// That of its changes in the feed. A rider has none, and leaves those in its summary.
+    pub(super) time_ms: Option<u64>,
     /// As far as earlier runs have shown. The first runs no command.
     pub has_script: bool,
     /// A script that has lacked keys so often runs as a job, and waits for each that it lacks.
@@ -67,6 +71,9 @@ impl Run {
         call.keys.charge(parsing_work(args))?;
         let order = Order::parse(args, Some(call.role), call.keys.arena())?;
         let needs = order.needs();
+        if needs.keys > KEYS_MAX {
+            return Err(refused("ERR a request across slots may name 500000 keys"));
+        }
         call.keys.charge(needs.keys * LOOKUP_WORK)?;
         let finding = self.find(call, &order)?;
         *self.finding.lock().expect("nothing panics under it") = Some((needs, finding));
@@ -169,7 +176,7 @@ impl Run {
         keys.tie_writes();
         call.named.shrink();
         if let Some(date) = self.date {
-            dating::date(keys.writes_mut(), call.named, date);
+            dating::date(&mut keys, call.named, date);
         }
         let mut left = BTreeMap::new();
         let new_id = |slot| {
@@ -188,22 +195,38 @@ impl Run {
                 shares.entry(order.home).or_default().push(part);
             }
         }
-        let ran = Ran {
+        let mut ran = Ran {
             reply,
             in_receipt,
             summary: keys.into_summary(),
             publications: std::mem::take(&mut call.publications),
             named: std::mem::take(call.named),
         };
-        let part_bytes = BATCH_BYTES.min(most);
-        let shares = shares
-            .into_iter()
-            .map(|(slot, it)| (slot, in_parts(it, part_bytes)));
-        Ok(Finding::Ran(ran.into(), shares.collect()))
+        let shares = pack(shares, &mut ran.summary, (order.home, self.time_ms), most);
+        Ok(Finding::Ran(ran.into(), shares))
     }
 }
 
-pub(super) fn in_parts(writes: WriteList, part_bytes: usize) -> VecDeque<WriteList> {
+/// Cuts each slot's writes into parts that fit a message. If the trade has a time in the feed, the slot's change goes ahead
+/// of them.
+pub(super) fn pack(
+    shares: impl IntoIterator<Item = (Slot, WriteList)>,
+    summary: &mut Summary,
+    (home, time_ms): (Slot, Option<u64>),
+    value_bytes_max: usize,
+) -> BTreeMap<Slot, VecDeque<WriteList>> {
+    let part_bytes = BATCH_BYTES.min(value_bytes_max);
+    let mut changes = summary.changes.take_if(|_| time_ms.is_some());
+    BTreeMap::from_iter(shares.into_iter().map(|(slot, mut share)| {
+        if let Some(mut change) = changes.as_mut().map(|it| it.take(slot, home)) {
+            change.time_ms = time_ms;
+            share = change.ahead_of(&share, slot, part_bytes / 2);
+        }
+        (slot, in_parts(share, part_bytes))
+    }))
+}
+
+fn in_parts(writes: WriteList, part_bytes: usize) -> VecDeque<WriteList> {
     if writes.bytes() <= part_bytes {
         return [writes].into();
     }

@@ -8,6 +8,7 @@ use crate::gate;
 use crate::host::{Host, Writes};
 use crate::shared::Shared;
 use scatterback_keyspace::check::in_doubt;
+use scatterback_log::feed;
 use scatterback_log::{Gap, Kind, Log, Write, decision_key, hidden_tag};
 use scatterback_probes::Mutant;
 use scatterback_protocol::message::{decode, encode};
@@ -269,8 +270,13 @@ pub fn apply(
         && settled_kind(slot, &key, final_above, host)? == Kind::Promise
     {
         // So may a lost segment.
-        if !is_commit && host.log().is_lost(slot, &key) {
+        let is_lost = host.log().is_lost(slot, &key);
+        if !is_commit && is_lost {
             return Some(());
+        } else if is_lost && host.log().feed().is_on() {
+            // Its readers have not waited for it.
+            gate::enter(true, host).ok()??;
+            feed::interrupt(host.log(), slot).ok()?;
         }
         if *step == TradeStep::Unknown {
             gate::enter(true, host).ok()??;
@@ -278,6 +284,7 @@ pub fn apply(
                 true => in_doubt_or_lost,
                 false => in_doubt,
             };
+            (shared.notifier).note_outcome((slot, commit), false);
             return (host.log().give_up_promise(slot, commit, amend)).then_some(());
         }
         if !is_commit {
@@ -287,7 +294,7 @@ pub fn apply(
         if is_news && matches!(host.writes(), Writes::Refused(_)) {
             host.log().note_outcome(slot, commit, is_commit);
             if is_commit {
-                shared.trades.work += announce(host.log(), slot, commit, shared) * KEY_WORK;
+                take_effect(slot, commit, host.log(), shared);
             }
             shared.trades.note_freed(slot);
         }
@@ -296,13 +303,23 @@ pub fn apply(
         } else {
             Kind::Tombstone
         };
-        let outcome = [Write {
+        // Its change came right after its promise, and may be yet to be replayed.
+        let log = &*host.log();
+        let change = (!is_commit && log.feed().is_on() && !Mutant::FeedKeepsAborted.is_on())
+            .then(|| settled(log, slot, &key, final_above).ok().flatten())
+            .flatten()
+            .map(|promise| feed::change_key(slot, promise.seq.next()));
+        let outcome = Write {
             kind,
             ..Write::tombstone(&key)
-        }];
-        gate::append_note(slot, &outcome, true, host)?;
+        };
+        let record = [
+            outcome,
+            Write::tombstone(change.as_ref().map_or(&[], |it| it)),
+        ];
+        gate::append_note(slot, &record[..=usize::from(change.is_some())], true, host)?;
         if is_commit && is_news {
-            shared.trades.work += announce(host.log(), slot, commit, shared) * KEY_WORK;
+            take_effect(slot, commit, host.log(), shared);
         }
         // (rule: waiters-come-before-removals)
         (shared.trades.yielded).extend(shared.waiters.has_offers().then_some(slot));
@@ -315,6 +332,12 @@ pub fn apply(
         (shared.trades).send_when_safe(TradeMessage { trade, slot, step }, has_written, host);
     }
     Some(())
+}
+
+/// Tells those who listen that the promised writes count.
+fn take_effect(slot: Slot, commit: u64, log: &mut Log, shared: &mut Shared) {
+    shared.trades.work += announce(log, slot, commit, shared) * KEY_WORK;
+    shared.notifier.note_outcome((slot, commit), true);
 }
 
 fn promised_to(log: &Log, slot: Slot, commit: u64) -> Option<TradeId> {

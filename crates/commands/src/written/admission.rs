@@ -1,6 +1,7 @@
 //! The steps by which a request's writes meet the rule, from its stamp to the dates in its record.
 
 use super::dating::{self, Place};
+use super::listing::Sheets;
 use super::{Timed, Verdict};
 use crate::outcome::{Cause, Outcome, Stop};
 use crate::request::Request;
@@ -50,7 +51,7 @@ pub fn stop_as_late(request: &Request, slot: Slot) -> Stop {
 /// Stops a request that has just run on a view, if it is late.
 #[inline]
 pub fn judge(request: &mut Request, timed: &Timed, slot: Slot) -> Outcome {
-    let (written, now) = (&request.shared.written, request.clock.now);
+    let (written, now) = (&mut request.shared.written, request.clock.now);
     if request.standing.is_forwarded
         && written.may_follow_hidden_pause(request.host.confirmed_at())
         && !Mutant::StampOutlivesPause.is_on()
@@ -58,9 +59,13 @@ pub fn judge(request: &mut Request, timed: &Timed, slot: Slot) -> Outcome {
     {
         return Err(Stop::Held(slot, Cause::Unconfirmed));
     }
+    if request.standing.is_judged {
+        return Ok(());
+    }
     match written.judge(timed, (slot, now), request.host) {
         Verdict::InTime => return Ok(()),
         Verdict::Late => {}
+        Verdict::Unsettled(keys) if keys.is_empty() => return Err(Stop::Unfinished),
         Verdict::Unsettled(keys) => {
             let keys = Vec::from_iter(keys.iter().map(Vec::as_slice));
             // A client that is still there needs no dates, and so no segment that is lost.
@@ -96,19 +101,26 @@ pub fn date<'a>(
         inherited_until: request.host.inherited_until(),
     };
     let (written, log) = (&mut request.shared.written, request.host.log());
-    dating::note_inherited(written, place, log, request.clock.now);
-    dating::date(&mut effects.writes, &written.named, date);
-    dating::carry(&mut effects.writes, written, timed, place, log);
+    let mut sheets = Sheets::new(slot, log, request.arena);
+    let terms = (place, &mut sheets);
+    dating::carry(&mut effects.writes, written, (date, timed), terms, log);
     if !written.named.counted().any(|it| it.needs_trace()) {
+        effects.writes.extend(sheets.all);
         return Ok(None);
     }
     let bytes: usize = effects.writes.iter().map(Write::encoded_bytes).sum();
     let room = (log.record_bytes_max().saturating_sub(bytes) / 2).min(log.part_bytes());
-    let traces = dating::traces(&written.named, (date, timed), (place, room), request.host)?;
+    let unsettled = dating::unsettled_traces(&written.named, place, log);
+    let keys = Vec::from_iter(unsettled.iter().map(|it| &it[..]));
+    if !keys.is_empty() && request.fetch(slot, &keys).is_ok() {
+        return Err(Stop::Held(slot, Cause::NotReady));
+    }
+    let (written, terms) = (&mut request.shared.written, (place, &mut sheets, room));
+    let mut traces = dating::traces(written, (date, timed), terms, request.host)?;
+    traces.append(&mut sheets.all);
     if is_no_record {
         return dating::append_traces(&traces, slot, request.host);
     }
-    let keep = |key: &[u8]| &*request.arena.alloc_slice_copy(key);
-    (effects.writes).extend(traces.iter().map(|it| dating::trace(keep(&it.0), it.1)));
+    effects.writes.extend(traces);
     Ok(None)
 }

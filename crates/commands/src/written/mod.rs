@@ -8,8 +8,7 @@
 //! | does anything else | the key was replaced, or after its deadline, changed at all |
 //!
 //! A [ring] knows the latest writes. For a stamp from before those, or from before the slot came here, the
-//! key's entry has its [dates](dating). Fields have none, so any change of their key then counts, unless
-//! the ring has it.
+//! key's entry has its [dates](dating). It [lists](listing) those of its fields too.
 //!
 //! On a hot key, every repeat of a late write would be late again. So its keys are then kept for it, and
 //! the writes that are sent later wait. Earlier ones need not, since its client was still there after them.
@@ -19,7 +18,8 @@ mod clocks;
 pub mod dating;
 pub mod effect;
 pub mod flush;
-mod inherited;
+pub mod listing;
+mod recalling;
 mod ring;
 
 pub use clocks::Timed;
@@ -27,14 +27,15 @@ pub use named::{Class, Named, hash};
 
 use crate::host::Host;
 use clocks::Clocks;
-use inherited::Inherited;
+use listing::Lister;
 use named::{ANY_FIELD, Fields, MARKS, Name, REPLACED, TAKEN};
+use recalling::Recalled;
 use ring::{Deed, ENTRIES_MAX, Ring};
 use scatterback_datatypes::named;
 use scatterback_probes::Mutant;
 use scatterback_protocol::stamp::{GRACE, Stamp, Undated, door_of};
 use scatterback_protocol::trade::{Removal, TradeId};
-use scatterback_protocol::{Slot, Time};
+use scatterback_protocol::{FeatureLevel, Slot, Time};
 use std::collections::VecDeque;
 use std::ops::Range;
 
@@ -50,7 +51,8 @@ pub struct Written {
     pub clocks: Clocks,
     keys: Ring,
     fields: Ring,
-    inherited: Inherited,
+    pub lister: Lister,
+    recalled: Recalled,
     /// The last of each door, the latest last.
     flushes: VecDeque<Deed>,
     flushed_at: Option<Time>,
@@ -75,7 +77,7 @@ struct Keeper {
 pub enum Verdict {
     InTime,
     Late,
-    /// These entries must be fetched first.
+    /// It is to be asked again, once these entries are fetched, if any.
     Unsettled(Vec<Vec<u8>>),
 }
 
@@ -97,7 +99,12 @@ impl Written {
 
     /// Judges the running request, whose keys are in this slot and have not changed since `now`.
     #[inline]
-    pub fn judge(&self, timed: &Timed, (slot, now): (Slot, Time), host: &mut dyn Host) -> Verdict {
+    pub fn judge(
+        &mut self,
+        timed: &Timed,
+        (slot, now): (Slot, Time),
+        host: &mut dyn Host,
+    ) -> Verdict {
         let undated = timed.stamp.undated;
         if timed.since == Time::NEVER
             || undated.is_some() && now < timed.since
@@ -121,20 +128,14 @@ impl Written {
             false if timed.is_unplaced && host.inherited_until() > Time(0) => Time::NEVER,
             false => (host.inherited_until()).max(Time(timed.is_before_clock.into())),
         };
-        // Whether any change of the key makes it late, among those whose fields are known from that time on.
-        let is_touchy_from = |name: &Name, known_since: Time| match name.fields {
+        // Whether any change of the key makes it late.
+        let is_touchy = |name: &Name| match name.fields {
             _ if undated == Some(Undated::Open) || Mutant::OneDateForAll.is_on() => true,
-            Fields::Listed | Fields::Unknown
-                if timed.since < known_since
-                    && undated.is_none()
-                    && !Mutant::ForgottenFieldsRun.is_on() =>
-            {
-                true
+            Fields::Unknown => {
+                is_overdue || undated.is_none() && timed.since < self.fields.known_since
             }
-            Fields::Unknown => is_overdue,
             Fields::Listed | Fields::None => is_overdue && name.class >= Class::Changes,
         };
-        let is_touchy = |name: &Name| is_touchy_from(name, self.fields.known_since);
         let of_keys = self.keys.rivals(timed, self.named.hashes().len());
         let of_fields = self.fields.rivals(timed, self.named.fields().len());
         let has_rival = |name: &Name| {
@@ -160,33 +161,33 @@ impl Written {
             true => Time(0),
             false => self.keys.known_since,
         };
+        // What the rings have forgotten may all be the writer's own.
+        let knows_keys = || {
+            inherited_until <= timed.since
+                && (known_since <= timed.since || !self.keys.may_have_lost_rival(timed))
+        };
+        let is_shared = |name: &Name| name.fields == Fields::Listed && of_keys(name.hash);
+        let knows_fields =
+            || !self.fields.may_have_lost_rival(timed) || !self.named.counted().any(is_shared);
+        let rings_since = (known_since.max(self.fields.known_since)).max(inherited_until);
         match timed.steady_seen() {
-            _ if known_since
-                .max(self.fields.known_since)
-                .max(inherited_until)
-                <= timed.since =>
-            {
-                Verdict::InTime
-            }
+            _ if rings_since <= timed.since => Verdict::InTime,
             _ if Mutant::RefuseWhatIsForgotten.is_on() => Verdict::Late,
-            Some(_) if known_since.max(inherited_until) <= timed.since => Verdict::InTime,
-            // What it has forgotten may all be the writer's own.
-            Some(_) if inherited_until <= timed.since && !self.keys.may_have_lost_rival(timed) => {
-                Verdict::InTime
-            }
-            Some(seen) => {
-                let fields_since = self.fields.known_since.max(inherited_until);
-                let rings_since = fields_since.max(known_since);
-                dating::judge(
-                    &self.named,
-                    |name| is_touchy_from(name, fields_since),
-                    |name| {
-                        (self.inherited.get(name.hash, rings_since)).filter(|_| !is_touchy(name))
+            Some(_) if knows_keys() && knows_fields() => Verdict::InTime,
+            Some(seen) => dating::judge(
+                (&self.named, &mut self.recalled),
+                (is_touchy, is_overdue),
+                (slot, seen, timed.stamp.writer),
+                (
+                    if timed.is_before_clock {
+                        Time::NEVER
+                    } else {
+                        rings_since
                     },
-                    (slot, seen, timed.stamp.writer),
-                    host,
-                )
-            }
+                    now,
+                ),
+                host,
+            ),
             None if self.may_be_late_without_dates(timed, (slot, inherited_until), host) => {
                 Verdict::Late
             }
@@ -268,7 +269,15 @@ impl Written {
         if self.clocks.steady_time(Time(0)).is_some() {
             self.keys.distrust();
             self.fields.distrust();
+            self.recalled = Recalled::default();
         }
+    }
+
+    /// To be called before requests are run.
+    #[inline]
+    pub fn follow_clocks(&mut self, now: Time, host: &mut dyn Host, level: Option<FeatureLevel>) {
+        self.clocks.follow(host, level);
+        self.recalled.follow_clock(now);
     }
 
     #[inline]

@@ -20,6 +20,7 @@ use scatterback_protocol::health::Health;
 use scatterback_protocol::map::Assignment;
 use scatterback_protocol::map::Member;
 use scatterback_protocol::message::{ToNode, decode};
+use scatterback_protocol::pulse::PulseMessage;
 use scatterback_protocol::{Addr, LogId, NodeId, Time, Timing};
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -480,7 +481,6 @@ impl Detector {
         let is_new = (self.probes.get(&node)).is_none_or(|it| it.is_for_pulse && !is_for_pulse);
         if self.contacts.contains_key(&node) && is_new {
             let witnesses = self.call_witnesses(node, state, turn);
-            self.ping(node, state, turn);
             self.probes.insert(
                 node,
                 Probe {
@@ -491,6 +491,7 @@ impl Detector {
                     is_for_pulse,
                 },
             );
+            self.ping(node, state, turn);
         }
     }
 
@@ -581,8 +582,17 @@ impl Detector {
             postmark: None,
             pace_ppm: self.pace_ppm,
         };
-        turn.out
-            .send(state.map.members[&node].profile.peer_addr, ping);
+        let addr = state.map.members[&node].profile.peer_addr;
+        turn.out.send(addr, ping);
+        if contact.is_crowded() && self.probes.contains_key(&node) {
+            turn.out.send(addr, PulseMessage::Check(contact.log));
+        }
+    }
+}
+
+impl Contact {
+    fn is_crowded(&self) -> bool {
+        self.health.is_some_and(|it| it.is_crowded)
     }
 }
 
@@ -606,6 +616,9 @@ impl Probe {
                 turn.ticks - self.since
             },
             has_no_pulse: turn.pulses.has_stopped(contacts[&node].log),
+            awaits_a_core: contacts[&node].is_crowded()
+                && turn.pulses.has_answered(contacts[&node].log)
+                && !Mutant::ConvictTheStarved.is_on(),
             was_refused: self.was_refused,
             witnesses: witnesses.count(),
             witnesses_heard: heard.count(),

@@ -33,6 +33,8 @@ pub struct Pulses {
     patience: Peak,
     /// By address, since a node that was declared dead returns with another log.
     own_patience: BTreeMap<Addr, Peak>,
+    /// When each pulse has last answered a check.
+    answers: BTreeMap<LogId, Time>,
     counts: PulseStatus,
 }
 
@@ -77,6 +79,7 @@ impl Pulses {
             nodes: 0,
             patience: Peak::default(),
             own_patience: BTreeMap::new(),
+            answers: BTreeMap::new(),
             counts: PulseStatus::default(),
         }
     }
@@ -93,6 +96,11 @@ impl Pulses {
         (self.cases.get(&log)).is_some_and(|it| it.stage == Stage::Stopped)
     }
 
+    /// Whether its pulse has answered a check within the failure timeout.
+    pub fn has_answered(&self, log: LogId) -> bool {
+        self.answers.contains_key(&log)
+    }
+
     pub fn status(&self, now: Time) -> PulseStatus {
         PulseStatus {
             patience: self.patience(now),
@@ -104,7 +112,10 @@ impl Pulses {
     pub fn handle(&mut self, now: Time, message: PulseMessage, out: &mut Outbox) {
         match message {
             PulseMessage::Missed(missed) => self.missed(now, missed, out),
-            PulseMessage::Alive(log) => self.answered(now, log),
+            PulseMessage::Alive(log) => {
+                self.answers.insert(log, now);
+                self.answered(now, log)
+            }
             PulseMessage::Beat(_) | PulseMessage::Check(_) => {}
         }
     }
@@ -196,6 +207,7 @@ impl Pulses {
 
     pub fn forget_old_cases(&mut self, now: Time) {
         (self.cases).retain(|_, it| now < it.last_checked + self.timing.failure_timeout);
+        (self.answers).retain(|_, at| now < *at + self.timing.failure_timeout);
         let (half_life, pulse) = (self.timing.absence_half_life(), self.timing.pulse());
         (self.own_patience).retain(|_, it| it.get(now, half_life) > pulse);
     }

@@ -22,6 +22,8 @@ pub struct Evidence {
     /// How long it has been probed because its serving thread is missed.
     pub age: Ticks,
     pub has_no_pulse: bool,
+    /// It is in a crowd, and a thread of it that waits for no core has answered.
+    pub awaits_a_core: bool,
     /// Nothing listens at the suspect's address, although its machine answers.
     pub was_refused: bool,
     pub witnesses: usize,
@@ -56,8 +58,8 @@ pub fn judge(evidence: Evidence, conditions: Conditions) -> Verdict {
     let waited_longest = evidence.age >= conditions.timeout_max;
 
     let port_is_closed = evidence.was_refused && hears_any;
-    let is_silent =
-        evidence.has_no_pulse || evidence.age > conditions.timeout && !conditions.is_lossy;
+    let is_excused = conditions.is_lossy || evidence.awaits_a_core;
+    let is_silent = evidence.has_no_pulse || evidence.age > conditions.timeout && !is_excused;
     let is_alone_in_silence = is_silent && hears_most && !conditions.is_wave;
     if port_is_closed || is_alone_in_silence || waited_longest && hears_any {
         Verdict::Dead
@@ -124,6 +126,7 @@ mod tests {
             let evidence = Evidence {
                 age,
                 has_no_pulse: false,
+                awaits_a_core: false,
                 was_refused,
                 witnesses: 5,
                 witnesses_heard,

@@ -22,6 +22,7 @@ pub struct Inputs<'a> {
     pub recoveries: &'a Recoveries,
     pub event_log: &'a EventLog,
     pub standbys: &'a Standbys,
+    pub sightings: &'a super::Sightings,
 }
 
 /// When each standby was last heard, and what it runs.
@@ -83,6 +84,7 @@ pub fn status(inputs: Inputs, turn: &Turn) -> Status {
             changed,
             ..StoreStatus::default()
         }),
+        culprits: Box::new(inputs.sightings.of_cluster(map, turn.now)),
         dead_logs: recoveries.count_copies(),
         recoveries_ended: recoveries.ended_count(),
         racks: Box::new(racks(map, inputs.standbys, turn)),

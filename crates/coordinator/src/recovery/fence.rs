@@ -22,13 +22,13 @@ pub fn is_fenced(replica_map: &ReplicaMap, read_only: &ReadOnly, record: &LogRec
         named.is_some_and(|&it| answer.process_since.unwrap_or(answer.incarnation) <= it)
             || has_disk && answer.has_stayed_since(|it| Some(&it) <= named)
     };
-    let has_ended = is_succeeded(replica_map, record) || Mutant::NamesakeFences.is_on();
     let mut backups = read_only.backups.iter().enumerate();
-    // A master that has exited needs no lease refused.
+    // A master that has exited, or has joined again with its disk, needs no lease refused.
     record.process == Process::Exited
+        || is_succeeded(replica_map, record)
         || backups.any(|(place, &(node, addr))| {
             let answer = replica_map.answer(node).filter(|it| it.addr == addr);
-            answer.is_some_and(|it| has_ended || is_same_machine(it, place))
+            answer.is_some_and(|it| is_same_machine(it, place) || Mutant::NamesakeFences.is_on())
         })
 }
 

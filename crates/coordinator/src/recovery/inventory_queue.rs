@@ -74,23 +74,12 @@ impl InventoryQueue {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use std::time::Duration;
 
     fn inventory(log: u64, incarnation: u64, stamp: u64) -> Inventory {
         Inventory {
-            log: LogId(log),
-            backup: NodeId(1),
             incarnation: LogId(incarnation),
             stamp,
-            sealed: Some(Duration::ZERO),
-            since_lease: Duration::ZERO,
-            seats: Vec::new(),
-            disk_since: None,
-            lacks_notes: None,
-            process_since: None,
-            lowest: None,
-            directories: Vec::new(),
-            replicas: Vec::new(),
+            ..crate::testing::inventory(LogId(log), 1)
         }
     }
 

@@ -585,21 +585,7 @@ mod tests {
     }
 
     fn inventory(log: LogId, node: u32) -> Inventory {
-        Inventory {
-            log,
-            backup: NodeId(node),
-            incarnation: LogId(node.into()),
-            stamp: 1,
-            sealed: Some(Duration::ZERO),
-            since_lease: Duration::ZERO,
-            seats: Vec::new(),
-            disk_since: None,
-            lacks_notes: None,
-            process_since: None,
-            lowest: None,
-            directories: Vec::new(),
-            replicas: Vec::new(),
-        }
+        testing::inventory(log, node)
     }
 
     /// The length of the end that is proven, given the log's min open segment and how much of the

@@ -444,19 +444,10 @@ mod tests {
             is_made_as_copy: false,
         };
         Inventory {
-            log: LogId(1),
-            backup: NodeId(node),
-            incarnation: LogId(node.into()),
             stamp,
-            sealed: Some(Duration::ZERO),
-            since_lease: Duration::ZERO,
-            seats: Vec::new(),
-            disk_since: None,
-            lacks_notes: None,
-            process_since: None,
             lowest,
-            directories: Vec::new(),
             replicas: vec![replica],
+            ..testing::inventory(LogId(1), node)
         }
     }
 

@@ -52,8 +52,7 @@ mod tests {
     use crate::testing::{self, Driver, healthy};
     use crate::view::View;
     use scatterback_protocol::segment::{Inventory, Replica};
-    use scatterback_protocol::{LogId, NodeId, Seq};
-    use std::time::Duration;
+    use scatterback_protocol::{LogId, Seq};
 
     fn segment((id, seq): (u64, u64)) -> SegmentInfo {
         SegmentInfo {
@@ -77,19 +76,8 @@ mod tests {
             is_made_as_copy: false,
         };
         let inventory = Inventory {
-            log,
-            backup: NodeId(1),
-            incarnation: LogId(1),
-            stamp: 1,
-            sealed: Some(Duration::ZERO),
-            since_lease: Duration::ZERO,
-            seats: Vec::new(),
-            disk_since: None,
-            lacks_notes: None,
-            process_since: None,
-            lowest: None,
-            directories: Vec::new(),
             replicas: held.iter().chain(&[(5, 50)]).map(replica).collect(),
+            ..testing::inventory(log, 1)
         };
         let mut replica_map = ReplicaMap::new(log, driver.now, None);
         replica_map.take(inventory, View::new(&store, &detector), &driver.turn());

@@ -89,18 +89,6 @@ fn a_late_digest_of_another_head_is_never_stored_with_the_end() {
             is_whole: false,
         });
         let inventory = Inventory {
-            log: dead,
-            backup: NodeId(node),
-            incarnation: LogId(node.into()),
-            stamp: 1,
-            sealed: Some(Duration::ZERO),
-            since_lease: Duration::ZERO,
-            seats: Vec::new(),
-            disk_since: None,
-            lacks_notes: None,
-            process_since: None,
-            lowest: None,
-            directories: Vec::new(),
             replicas: vec![Replica {
                 segment: head(id),
                 state,
@@ -108,6 +96,7 @@ fn a_late_digest_of_another_head_is_never_stored_with_the_end() {
                 is_replacement: false,
                 is_made_as_copy: false,
             }],
+            ..testing::inventory(dead, node)
         };
         let (from, out) = (testing::addr(node), &mut Outbox::default());
         recoveries.queue_inventory(from, inventory, store.committed(), out);
@@ -205,19 +194,9 @@ fn recover_beside_repeats() -> (Recoveries, Store) {
                     is_made_as_copy: false,
                 };
                 let inventory = Inventory {
-                    log,
-                    backup: NodeId(node),
-                    incarnation: LogId(node.into()),
                     stamp,
-                    sealed: Some(Duration::ZERO),
-                    since_lease: Duration::ZERO,
-                    seats: Vec::new(),
-                    disk_since: None,
-                    lacks_notes: None,
-                    process_since: None,
-                    lowest: None,
-                    directories: Vec::new(),
                     replicas: (1..=head).map(replica).collect(),
+                    ..testing::inventory(log, node)
                 };
                 let (from, out) = (testing::addr(node), &mut Outbox::default());
                 recoveries.queue_inventory(from, inventory, store.committed(), out);
@@ -292,19 +271,10 @@ fn only_first_answers_go_first_and_hold_back_reports_and_ticks() {
         stamp += 1;
         for &node in nodes {
             let inventory = Inventory {
-                since_lease: Duration::ZERO,
-                seats: Vec::new(),
-                disk_since: None,
-                lacks_notes: None,
-                process_since: None,
-                lowest: None,
-                directories: Vec::new(),
-                log,
-                backup: NodeId(node),
-                incarnation: LogId(node.into()),
                 stamp,
                 sealed,
                 replicas: (1..=SEGMENTS_PER_TURN).map(replica).collect(),
+                ..testing::inventory(log, node)
             };
             let (from, out) = (testing::addr(node), &mut Outbox::default());
             recoveries.queue_inventory(from, inventory, store.committed(), out);
@@ -341,21 +311,7 @@ fn no_loss_is_accepted_while_answers_to_the_seal_wait_to_be_taken_in() {
         &mut driver.turn(),
     );
     driver.now = driver.now + Duration::from_secs(2);
-    let inventory = Inventory {
-        log,
-        backup: NodeId(2),
-        incarnation: LogId(2),
-        stamp: 1,
-        sealed: Some(Duration::ZERO),
-        since_lease: Duration::ZERO,
-        seats: Vec::new(),
-        disk_since: None,
-        lacks_notes: None,
-        process_since: None,
-        lowest: None,
-        directories: Vec::new(),
-        replicas: Vec::new(),
-    };
+    let inventory = testing::inventory(log, 2);
     let (from, out) = (testing::addr(2), &mut Outbox::default());
     recoveries.queue_inventory(from, inventory, store.committed(), out);
     let consent = || Consent {

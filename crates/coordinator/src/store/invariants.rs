@@ -44,8 +44,8 @@ pub fn check(state: &State, change: &Change) {
         }
         Change::Map(
             MapChange::Coordinator(_)
-            | MapChange::Functions(_)
-            | MapChange::FunctionsKept(_)
+            | MapChange::Definitions(_)
+            | MapChange::DefinitionsKept(_)
             | MapChange::ExpiryWatermark { .. }
             | MapChange::Calendar(_)
             | MapChange::ClockStep(_),

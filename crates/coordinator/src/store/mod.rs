@@ -254,7 +254,7 @@ mod tests {
     fn a_map_with_the_most_sources_fits_in_a_message() {
         assert!(
             map_bytes(SOURCES_MAX as u64)
-                + scatterback_protocol::functions::FUNCTIONS_BYTES_MAX
+                + scatterback_protocol::definitions::DEFINITIONS_BYTES_MAX
                 + 1024
                 < MESSAGE_BYTES_MAX
         );

@@ -314,7 +314,10 @@ impl Timekeeper {
             let leads = times.clone().map(|(it, wall)| it.for_coordinator(wall));
             let majority = Walls::new(leads.collect(), machine_count(map)).majority();
             let basis = majority.map_or(Basis::Unknown, |_| Basis::Estimated);
-            return founding(times.collect(), &[], basis);
+            // The few that a fault has left of a new cluster may have the wrong clocks.
+            let is_over =
+                witnesses.len() >= machine_count(map) || waited >= timing.missing_clocks();
+            return founding(times.collect(), &[], basis).filter(|_| majority.is_some() || is_over);
         }
         witnesses.extend(self.coordinators(turn));
         let forgotten = TimeRecord {

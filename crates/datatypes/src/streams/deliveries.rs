@@ -102,7 +102,7 @@ pub fn xack(call: &mut Call) -> Outcome {
             count += usize::from(old.is_some());
             update.pending(&group, old, None);
         }
-        stream.update(&mut call.keys, &update)?;
+        crate::telling::as_sent(call, "XACK", |keys| stream.update(keys, &update))?;
     }
     call.reply.integer(count);
     Ok(())

@@ -5,7 +5,10 @@ use crate::arguments::{Args, Keyword, excerpt, help, integer, unknown_subcommand
 use crate::call::Call;
 use crate::outcome::{Outcome, Stop, error, error_from};
 use crate::view::View;
+use scatterback_keyspace::changes::{ITEMS_MAX, Teller, are_wanted, tell, text};
 use scatterback_keyspace::stream::{Consumer, Group, History, Pending, Stream, StreamId, Update};
+use scatterback_keyspace::view::notes;
+use scatterback_protocol::events::Classes;
 
 /// One command of a consumer, which creates that if it is new, and notes when it was seen.
 pub struct Visit<'log> {
@@ -15,6 +18,8 @@ pub struct Visit<'log> {
     is_new: bool,
     group_before: Group<'log>,
     update: Update,
+    /// For the feed: what the update makes pending, and the ids that it makes no longer so.
+    told: Option<(Vec<Pending>, Vec<StreamId>)>,
 }
 
 /// What a stream can tell of how many entries came before a given one, without a look at any.
@@ -59,12 +64,20 @@ pub fn xgroup(call: &mut Call) -> Outcome {
             };
             let mut update = Update::default();
             update.group(&group, old.is_none());
-            stream.update(&mut call.keys, &update)?;
+            let told = tell(&mut call.keys, key, |it| {
+                tell_position(it, &group, old.is_none())
+            });
+            told.by(&mut call.keys, |keys| stream.update(keys, &update))?;
             stream.announce(&mut call.keys);
             call.reply.ok();
         }
         ("destroy", group) => {
-            group.map_or(Ok(()), |it| stream.remove_group(&mut call.keys, &it))?;
+            let told = tell(&mut call.keys, key, |it| {
+                it.say_of_group("DESTROY", &[name])
+            });
+            told.by(&mut call.keys, |keys| {
+                group.map_or(Ok(()), |it| stream.remove_group(keys, &it))
+            })?;
             call.reply.flag(group.is_some());
         }
         (_, None) => return Err(no_such_group(key, name)),
@@ -74,13 +87,41 @@ pub fn xgroup(call: &mut Call) -> Outcome {
         }
         (_, Some(group)) => {
             let pending = match stream.consumer(&mut call.keys, &group, call.args[4])? {
-                Some(consumer) => stream.remove_consumer(&mut call.keys, &group, &consumer)?,
+                Some(consumer) => {
+                    let words = [name, consumer.name];
+                    let told = tell(&mut call.keys, key, |it| {
+                        it.say_of_group("DELCONSUMER", &words)
+                    });
+                    told.by(&mut call.keys, |keys| {
+                        stream.remove_consumer(keys, &group, &consumer)
+                    })?
+                }
                 None => 0,
             };
             call.reply.integer(pending);
         }
     }
     Ok(())
+}
+
+/// Tells the feed how far a group has read.
+fn tell_position(teller: &mut Teller, group: &Group, is_new: bool) {
+    let read = text(
+        group
+            .entries_read
+            .map_or(-1, |it| it.min(i64::MAX as u64) as i64),
+    );
+    let words = [
+        group.name,
+        &text(group.last_id),
+        b"ENTRIESREAD",
+        &read,
+        b"MKSTREAM",
+    ];
+    match is_new {
+        true => teller.say_of_group("CREATE", &words),
+        false => teller.say_of_group("SETID", &words[..4]),
+    }
 }
 
 /// Whether `MKSTREAM` is given, and the value of `ENTRIESREAD`.
@@ -157,6 +198,7 @@ impl<'log> Visit<'log> {
             is_new: old.is_none(),
             group_before: group,
             update: Update::default(),
+            told: are_wanted(keys).then(Default::default),
         })
     }
 
@@ -169,6 +211,7 @@ impl<'log> Visit<'log> {
             deliveries: deliveries.min(i64::MAX as u64),
         };
         self.update.pending(&self.group, old, Some(new));
+        self.told.iter_mut().for_each(|it| it.0.push(new));
     }
 
     pub fn note_activity(&mut self) {
@@ -178,6 +221,7 @@ impl<'log> Visit<'log> {
     /// Drops what is pending for an entry that has been deleted.
     pub fn forget(&mut self, old: Option<Pending>) {
         self.update.pending(&self.group, old, None);
+        (self.told.iter_mut()).for_each(|it| it.1.extend(old.map(|it| it.id)));
     }
 
     pub fn end<'a>(mut self, keys: &mut View<'a, 'log>, stream: &mut Stream<'a, 'log>) -> Outcome {
@@ -186,7 +230,54 @@ impl<'log> Visit<'log> {
         }
         self.update
             .consumer(&self.group, &self.consumer, self.is_new);
-        stream.update(keys, &self.update)
+        if self.is_new {
+            let event = (Classes::STREAM, "xgroup-createconsumer");
+            notes::name(keys, event, stream.items.key);
+        }
+        let told = tell(keys, stream.items.key, |it| self.tell(it));
+        told.by(keys, |keys| stream.update(keys, &self.update))
+    }
+
+    /// No command could say when the consumer was seen.
+    fn tell(&self, teller: &mut Teller) {
+        let (group, consumer) = (self.group.name, self.consumer.name);
+        let Some((taken, forgotten)) = &self.told else {
+            return;
+        };
+        if self.is_new {
+            teller.say_of_group("CREATECONSUMER", &[group, consumer]);
+        }
+        for id in forgotten {
+            teller.say("XACK", &[group, &text(id)]);
+        }
+        let delivery = |it: &Pending| (it.delivered_ms, it.deliveries);
+        let runs = taken.chunk_by(|a, b| delivery(a) == delivery(b));
+        for alike in runs.flat_map(|it| it.chunks(ITEMS_MAX)) {
+            let ids = Vec::from_iter(alike.iter().map(|it| text(it.id)));
+            let (time, count) = (
+                text(
+                    teller
+                        .calendar
+                        .date_ms(alike[0].delivered_ms)
+                        .min(i64::MAX as u64),
+                ),
+                text(alike[0].deliveries),
+            );
+            let mut words = vec![group, consumer, b"0"];
+            words.extend(ids.iter().map(Vec::as_slice));
+            words.extend::<[&[u8]; 6]>([
+                b"TIME",
+                &time,
+                b"RETRYCOUNT",
+                &count,
+                b"FORCE",
+                b"JUSTID",
+            ]);
+            teller.say("XCLAIM", &words);
+        }
+        if self.group != self.group_before {
+            tell_position(teller, &self.group, false);
+        }
     }
 }
 

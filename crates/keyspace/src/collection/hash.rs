@@ -8,6 +8,7 @@ use super::cost::BUILD_WORK;
 use super::deadlines::{EXTRA_BYTES_MAX, Retiming};
 use super::header::Shape;
 use super::{Collection, NameIndex, Type, names};
+use crate::changes::{self, tell, untold};
 use crate::item::Item;
 use crate::outcome::{CORRUPT, Outcome};
 use crate::view::{Value, View};
@@ -80,7 +81,8 @@ impl<'a: 'log, 'log> Hash<'a, 'log> {
             Lifetime::Until(at_ms) => Some(at_ms),
             _ if self.items.deadlines.count() == 0 => return self.items.put_all(keys, fields),
             Lifetime::Kept if self.items.deadlines.expired() == 0 => {
-                return self.items.put_all(keys, fields);
+                let added = self.items.put_all(keys, fields)?;
+                return self.tell_deadlines(keys, fields).map(|()| added);
             }
             _ => None,
         };
@@ -94,7 +96,26 @@ impl<'a: 'log, 'log> Hash<'a, 'log> {
         let revived = changes.iter().filter(|it| is_revived(it)).count() as u64;
         changes.retain(|it| lifetime != Lifetime::Kept || is_revived(it));
         let added = self.items.put_all(keys, fields)?;
-        self.retime(keys, &changes).map(|()| added + revived)
+        self.retime(keys, &changes)?;
+        if lifetime == Lifetime::Kept {
+            self.tell_deadlines(keys, fields)?;
+        } else if new.is_some() && changes::are_wanted(keys) {
+            changes::teller(keys, self.items.key).field_deadlines(&names, new);
+        }
+        Ok(added + revived)
+    }
+
+    /// The feed's `HSET` takes these fields' deadlines away.
+    fn tell_deadlines(&self, keys: &mut View<'a, 'log>, fields: &[Item]) -> Outcome {
+        if !changes::are_wanted(keys) {
+            return Ok(());
+        }
+        keys.gather(fields, |keys, field| {
+            if let at_ms @ Some(_) = self.deadline(keys, field.name)? {
+                changes::teller(keys, self.items.key).field_deadlines(&[field.name], at_ms);
+            }
+            Ok(())
+        })
     }
 
     /// Gives fields that exist this deadline, or none. One that has passed deletes them.
@@ -110,18 +131,19 @@ impl<'a: 'log, 'log> Hash<'a, 'log> {
         }
         self.prepare_for(keys, names, new)?;
         let changes = self.retimings(keys, names, new)?;
-        match new {
+        let told = tell(keys, self.items.key, |it| it.field_deadlines(names, new));
+        told.by(keys, |keys| match new {
             // Even the deadline that a field has already is a write, as a watch must see.
             Some(_) if !names.is_empty() => self.store_deadlines(keys, &changes),
             _ => keys.removing(|keys| self.retime(keys, &changes)),
-        }
+        })
     }
 
     /// Returns how many of the fields were there.
     pub fn remove_all(&mut self, keys: &mut View<'a, 'log>, names: &[&[u8]]) -> Outcome<u64> {
         let expired = self.items.deadlines.expired();
         if self.items.deadlines.count() > 0 {
-            self.set_deadlines(keys, names, None)?;
+            untold(keys, |keys| self.set_deadlines(keys, names, None))?;
         }
         let unseen = expired - self.items.deadlines.expired();
         let removed = self.items.remove_all(keys, names)?;
@@ -176,12 +198,18 @@ impl<'a: 'log, 'log> Hash<'a, 'log> {
         let Some(end_ms) = end_ms else {
             return Ok(None);
         };
-        keys.count_expired_fields(after.expired().saturating_sub(before.expired()));
+        let count = after.expired().saturating_sub(before.expired());
+        keys.count_expired_fields(count);
         if !Mutant::ExpiryWithoutWrite.is_on() {
-            keys.removing(|keys| hash.items.store(keys));
-            if pages.is_none() || after.expired() <= fitting(keys, RECLAIMED_AT_ONCE_MAX) {
-                hash.reclaim(keys, u64::MAX)?;
-            }
+            let events = &[scatterback_spec::events::FIELDS_EXPIRED][..usize::from(count > 0)];
+            crate::view::notes::finding(keys, (events, key), |keys| {
+                // The feed is told of each field when that is reclaimed.
+                untold(keys, |keys| keys.removing(|keys| hash.items.store(keys)));
+                match pages.is_none() || after.expired() <= fitting(keys, RECLAIMED_AT_ONCE_MAX) {
+                    true => hash.reclaim(keys, u64::MAX),
+                    false => Ok(()),
+                }
+            })?;
         }
         Ok(Some((hash.items.encode(keys), end_ms)))
     }
@@ -296,7 +324,7 @@ impl<'a: 'log, 'log> Hash<'a, 'log> {
     fn retime(&mut self, keys: &mut View<'a, 'log>, changes: &[Retiming]) -> Outcome {
         match changes {
             [] => Ok(()),
-            _ => self.store_deadlines(keys, changes),
+            _ => untold(keys, |keys| self.store_deadlines(keys, changes)),
         }
     }
 

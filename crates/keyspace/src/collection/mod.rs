@@ -11,6 +11,7 @@ mod hash;
 pub(crate) mod header;
 pub(crate) mod names;
 
+use crate::changes::tell;
 use crate::item::Item;
 use crate::order::{Order, SortKey};
 use crate::outcome::{CORRUPT, Outcome, WRONG_TYPE};
@@ -36,7 +37,8 @@ const WHOLE_BYTES_MAX: usize = 2048;
 /// The collection at one key, for the length of one command. Two that are open on the same key do
 /// not see each other's changes, so only one of them may be used once either has changed.
 pub struct Collection<'a, 'log> {
-    key: &'a [u8],
+    /// The key that holds it.
+    pub key: &'a [u8],
     of: Type,
     exists: bool,
     expires_at_ms: Option<u64>,
@@ -44,6 +46,18 @@ pub struct Collection<'a, 'log> {
     deadlines: Deadlines<'log>,
     ends: Ends<'log>,
     shape: Shape<'log>,
+}
+
+/// About how much memory a key takes whose entry has this kind and these bytes, with its pages.
+pub fn memory_bytes(key: &[u8], kind: scatterback_log::Kind, bytes: &[u8]) -> u64 {
+    let value = Value {
+        kind,
+        expires_at_ms: None,
+        bytes,
+    };
+    let collection = Type::of(kind, bytes).and_then(|of| Collection::decode(key, of, value));
+    let value_bytes = collection.map_or(bytes.len() as u64, |it| it.stored_bytes());
+    ENTRY_OVERHEAD_BYTES + key.len() as u64 + value_bytes
 }
 
 impl<'a: 'log, 'log> Collection<'a, 'log> {
@@ -348,9 +362,11 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
 
     /// Adds a named item, or replaces the one of that name. Returns whether the name is new.
     pub fn put(&mut self, keys: &mut View<'a, 'log>, item: Item) -> Outcome<bool> {
-        Ok(self
-            .put_or_remove(keys, item.name, Some(item.value))?
-            .is_none())
+        let told = tell(keys, self.key, |it| it.put(self.of, &[item]));
+        let old = told.by(keys, |it| {
+            self.put_or_remove(it, item.name, Some(item.value))
+        });
+        Ok(old?.is_none())
     }
 
     /// Returns the value that the item had.
@@ -359,7 +375,8 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
         keys: &mut View<'a, 'log>,
         name: &[u8],
     ) -> Outcome<Option<&'log [u8]>> {
-        keys.removing(|keys| self.put_or_remove(keys, name, None))
+        let told = tell(keys, self.key, |it| it.removed(self.of, &[name]));
+        keys.removing(|keys| told.by(keys, |it| self.put_or_remove(it, name, None)))
     }
 
     /// As [`Self::put`] for each in turn. Returns how many names were new.
@@ -367,6 +384,10 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
         if let (&[item], false) = (items, keys.is_recovering()) {
             return self.put(keys, item).map(u64::from);
         }
+        tell(keys, self.key, |it| it.put(self.of, items)).by(keys, |it| self.put_many(it, items))
+    }
+
+    fn put_many(&mut self, keys: &mut View<'a, 'log>, items: &[Item]) -> Outcome<u64> {
         let before = self.len();
         if self.size().is_cheaper_to_rebuild(items.len()) {
             let old: Vec<Item> = self.all(keys)?;
@@ -395,6 +416,11 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
         if let (&[name], false) = (names, keys.is_recovering()) {
             return Ok(self.remove(keys, name)?.is_some().into());
         }
+        let told = tell(keys, self.key, |it| it.removed(self.of, names));
+        told.by(keys, |keys| self.remove_many(keys, names))
+    }
+
+    fn remove_many(&mut self, keys: &mut View<'a, 'log>, names: &[&[u8]]) -> Outcome<u64> {
         let before = self.len();
         if self.size().is_cheaper_to_rebuild(names.len()) {
             keys.charge(names.len() * 2 * BUILD_WORK)?;
@@ -425,24 +451,32 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
     /// Puts items before the one with this rank, or at the end. It is for a type whose items are
     /// not found by name, and the caller must keep them in order.
     pub fn insert_at(&mut self, keys: &mut View<'a, 'log>, rank: u64, items: &[Item]) -> Outcome {
-        match self.push(keys, rank, items)? {
+        let told = tell(keys, self.key, |it| it.inserted(self, rank, items));
+        told.by(keys, |keys| match self.push(keys, rank, items)? {
             true => Ok(()),
             false => self.splice(keys, rank, 0, items).map(drop),
-        }
+        })
     }
 
     /// As [`Self::insert_at`], in place of the item with this rank.
     pub fn replace_at(&mut self, keys: &mut View<'a, 'log>, rank: u64, item: Item) -> Outcome {
-        self.splice(keys, rank, 1, &[item]).map(drop)
+        let told = tell(keys, self.key, |it| it.replaced_at(rank, item));
+        told.by(keys, |it| self.splice(it, rank, 1, &[item]).map(drop))
     }
 
     /// Removes the items with these ranks.
     pub fn remove_range(&mut self, keys: &mut View<'a, 'log>, ranks: Range<u64>) -> Outcome {
         let len = self.len();
-        let mut ranks = ranks.start..ranks.end.min(len);
+        let ranks = ranks.start..ranks.end.min(len);
         if ranks.is_empty() {
             return Ok(());
         }
+        let told = tell(keys, self.key, |it| it.cut(self.of, ranks.clone(), len));
+        told.by(keys, |keys| self.cut(keys, ranks, len))
+    }
+
+    /// Removes some of its `len` items.
+    fn cut(&mut self, keys: &mut View<'a, 'log>, mut ranks: Range<u64>, len: u64) -> Outcome {
         let removed = ranks.end - ranks.start;
         keys.removing(|keys| {
             if self.size().is_cheaper_to_keep(len - removed) {
@@ -481,8 +515,9 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
     /// Removes the items with other ranks than these.
     pub fn keep_range(&mut self, keys: &mut View<'a, 'log>, ranks: Range<u64>) -> Outcome {
         if self.exists && self.size().is_cheaper_to_keep(ranks.end - ranks.start) {
-            let kept = self.range(keys, ranks)?;
-            return keys.removing(|keys| self.rebuild(keys, kept));
+            let kept = self.range(keys, ranks.clone())?;
+            let told = tell(keys, self.key, |it| it.kept(self.of, ranks));
+            return keys.removing(|keys| told.by(keys, |it| self.rebuild(it, kept)));
         }
         self.remove_range(keys, ranks.end..u64::MAX)?;
         self.remove_range(keys, 0..ranks.start)
@@ -510,7 +545,9 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
             keys.charge(names::remove_duplicates_work(&items))?;
             names::remove_duplicates(&mut items);
         }
-        self.rebuild(keys, items)
+        let (of, at_ms) = (self.of, self.expires_at_ms);
+        let told = tell(keys, self.key, |it| it.replaced(of, &items, at_ms));
+        told.by(keys, |keys| self.rebuild(keys, items))
     }
 
     /// Stores a copy under another key, with the same expiry.

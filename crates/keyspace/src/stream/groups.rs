@@ -3,6 +3,7 @@
 
 use super::rows::{self, Consumer, Group, Pending, Section, Update, WholeGroup};
 use super::{History, METADATA_BYTES, Stream, StreamEntry, StreamId, as_items};
+use crate::changes::untold;
 use crate::collection::header::{Header, Shape};
 use crate::collection::{Collection, Type};
 use crate::item::Item;
@@ -224,7 +225,7 @@ impl<'a: 'log, 'log> Stream<'a, 'log> {
     pub fn announce(&mut self, keys: &mut View<'a, 'log>) {
         if self.items.type_of() == Type::GroupedStream {
             let metadata = with_news(keys, self.items.metadata());
-            keys.removing(|keys| self.items.set_metadata(keys, &metadata));
+            keys.removing(|keys| untold(keys, |it| self.items.set_metadata(it, &metadata)));
         }
     }
 

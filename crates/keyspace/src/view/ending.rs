@@ -1,6 +1,6 @@
 //! What is done with a view's writes once its commands have run.
 
-use super::{AWAITED_MAX, Effects, LOOKUP_WORK, Source, Summary, TIED_IN_LOG_MAX, View};
+use super::{AWAITED_MAX, Effects, LOOKUP_WORK, Logged, Source, Summary, TIED_IN_LOG_MAX, View};
 use crate::outcome::{Cause, Outcome, Stop, too_large};
 use crate::plan::{Plan, Sizes};
 use crate::ties::{self, Togetherness};
@@ -15,6 +15,17 @@ impl<'a> View<'a, '_> {
         &self.effects.writes
     }
 
+    /// How much of its arena is taken.
+    #[inline]
+    pub fn arena_bytes(&self) -> usize {
+        self.arena.allocated_bytes() - self.arena.chunk_capacity()
+    }
+
+    /// What its scripts have given to `redis.log`.
+    pub fn logged(&mut self) -> &mut Logged {
+        self.effects.logged.get_or_insert_default()
+    }
+
     /// How many fields of hashes the request has found expired.
     pub fn expired_fields(&self) -> u64 {
         self.effects.expired_fields
@@ -24,6 +35,16 @@ impl<'a> View<'a, '_> {
     /// does not count, since keys may expire late (rule: clocks-are-outvoted).
     pub fn has_used_time(&self) -> bool {
         self.has_used_time.get()
+    }
+
+    /// The latest time that the request has taken for past, which is 0 if it has found nothing expired.
+    pub fn passed_ms(&self) -> u64 {
+        self.passed_ms.get()
+    }
+
+    pub(crate) fn take_for_past(&self, at_ms: u64) {
+        self.has_used_time.set(true);
+        self.passed_ms.update(|it| it.max(at_ms));
     }
 
     /// Counts a use of the time by a part of the request that had a view of its own.
@@ -112,7 +133,10 @@ impl<'a> View<'a, '_> {
                 key: arena.alloc_slice_copy(write.key),
                 value: arena.alloc_slice_copy(write.value),
                 ties: loan::copy_ties(write.ties, arena),
-                dates: write.dates,
+                dates: scatterback_log::EntryDates {
+                    key: write.dates.key,
+                    fields: arena.alloc_slice_copy(write.dates.fields),
+                },
             });
         }
         (effects.awaited).extend(job.awaited.iter().map(|it| &*arena.alloc_slice_copy(it)));
@@ -123,7 +147,12 @@ impl<'a> View<'a, '_> {
         effects.misses += job.counts[1];
         effects.expired += job.counts[2];
         effects.expired_fields += job.expired_fields;
+        if let Some(notebook) = &mut effects.notebook {
+            notebook.settle().append(&job.events);
+        }
+        effects.logged.clone_from(&job.logged);
         self.count_use_of_time(job.has_used_time);
+        self.passed_ms.update(|it| it.max(job.passed_ms));
         self.rely_on(job.first_expiry_ms);
         self.may_tie = false;
     }
@@ -133,8 +162,10 @@ impl<'a> View<'a, '_> {
         let effects = self.effects;
         let awaited = effects.awaited.iter().take(AWAITED_MAX);
         Summary {
+            changes: effects.changes.or_else(|| self.is_fed.then(Box::default)),
             only_removes: effects.only_removes,
             has_used_time: self.has_used_time.get(),
+            passed_ms: self.passed_ms.get(),
             has_met_later: matches!(&self.source, Source::Loan(it) if it.0.has_met_later.get()),
             work: effects.work,
             only_expiries: effects.only_expiries,
@@ -143,6 +174,9 @@ impl<'a> View<'a, '_> {
             awaited: awaited.map(|it| it.to_vec()).collect(),
             counts: [effects.hits, effects.misses, effects.expired],
             expired_fields: effects.expired_fields,
+            events: (effects.notebook)
+                .map_or_else(Default::default, |mut it| std::mem::take(it.settle())),
+            logged: effects.logged,
         }
     }
 

@@ -207,6 +207,13 @@ impl Cutter {
 }
 
 impl Cut {
+    /// For copies that need no changes, such as those that the feed follows. It takes only the losses from these.
+    pub fn of_copies(changes: &Changes) -> Cut {
+        let mut cut = Cut::default();
+        cut.losses.add(0, &changes.losses);
+        cut
+    }
+
     /// What turns this slot's last copy into its state at the cut.
     pub fn patch(&self, slot: Slot) -> Patch<'_> {
         Patch::new(self.ends.get(&slot).copied(), self)

@@ -11,6 +11,7 @@
 //! Whatever reads a whole slot is in this file too, since it has to look through the intents.
 
 use super::Log;
+use crate::feed::{self, Feed};
 use crate::memory::AppendError;
 use crate::observers::{CaptureStep, CommitKey, SlotScars, Traces, decision_key};
 use crate::store::{PLACE_STEP, SlotState};
@@ -214,6 +215,18 @@ impl Log {
         (self.store).scan_visible(slot, cursor, count, |it| visit(it.map(current)))
     }
 
+    /// As [`Self::scan_visible`], but no checksum is checked, and an intent is given as it is. So it is quick however
+    /// large the values are, and good only for statistics.
+    pub fn skim<'a>(
+        &'a self,
+        slot: Slot,
+        cursor: u32,
+        count: usize,
+        visit: impl FnMut(Option<Encoded<'a>>),
+    ) -> Option<u32> {
+        self.store.skim(slot, cursor, count, visit)
+    }
+
     /// Takes the first step through a slot, or returns `None` if too many captures are open. All of the slot
     /// must be in memory. It is given out as it was at the number that is returned, and may be shown only once
     /// that is saved. It is for a [`crate::Cutter`], and leaves out unsaved writes if it can.
@@ -222,8 +235,36 @@ impl Log {
             Ok(saved) => (saved, self.saved_up_to()),
             _ => (SlotAsOf::present(self.last_seq()), self.last_seq()),
         };
-        let step = (self.observers.captures).begin(&self.store, slot, state, wall_ms)?;
+        let step =
+            (self.observers.captures).begin(&self.store, slot, state, Vec::new(), wall_ms)?;
         Some((step, seq))
+    }
+
+    /// The same as of the present, for a copy that the feed is to follow. It has the outcomes of the slot's promises in
+    /// their place, so its last step [waits for those](Self::is_capture_in_doubt).
+    pub fn begin_capture_for_feed(&mut self, slot: Slot, wall_ms: u64) -> Option<CaptureStep> {
+        let (first, last) = (slot, slot);
+        let promises = feed::open_promises(self, SlotRange { first, last });
+        let promised = promises.map(|(_, id)| decision_key(slot, id)).collect();
+        let state = SlotAsOf::present(self.last_seq());
+        (self.observers.captures).begin(&self.store, slot, state, promised, wall_ms)
+    }
+
+    /// Whether the capture has nothing more to give until a trade has ended.
+    pub fn is_capture_in_doubt(&self, slot: Slot, cursor: u64) -> bool {
+        self.observers.captures.is_in_doubt(slot, cursor)
+    }
+
+    /// See [`crate::feed`].
+    #[inline]
+    pub fn feed(&self) -> &Feed {
+        &self.observers.feed
+    }
+
+    /// The same, to change its setting or its clock.
+    #[inline]
+    pub fn feed_mut(&mut self) -> &mut Feed {
+        &mut self.observers.feed
     }
 
     /// Until [`Self::release_saves`], no further record counts as saved, as if the backups' answers were late.
@@ -420,7 +461,11 @@ impl Log {
         amend: fn(Slot, Write) -> Write,
     ) -> bool {
         while self.observers.commits.all.contains_key(&(slot, id)) {
-            if !self.is_whole(slot) || !self.takes_part() || self.tidy((slot, id), amend).is_err() {
+            if !self.is_whole(slot)
+                || !self.takes_part()
+                || feed::interrupt(self, slot).is_err()
+                || self.tidy((slot, id), amend).is_err()
+            {
                 return false;
             }
         }
@@ -448,8 +493,9 @@ impl Log {
             && self.is_whole(slot)
     }
 
-    /// After a loss, the next owner may find less than this one has, and must still see the intents.
-    fn is_whole(&self, slot: Slot) -> bool {
+    /// Whether all of the slot is in memory, and any later owner will find the same. After a loss, the next owner may
+    /// find less than this one has, and must still see the intents.
+    pub fn is_whole(&self, slot: Slot) -> bool {
         let is_replaying = self.store.index().state(slot) == Some(SlotState::Replaying);
         (!is_replaying || Mutant::TidyDuringReplay.is_on()) && self.gap(slot).is_none()
     }

@@ -2,9 +2,9 @@
 
 use super::Log;
 use crate::tail::Holder;
-use scatterback_format::entry::Kind;
+use scatterback_format::entry::{EntryDates, Kind};
 use scatterback_probes::Mark;
-use scatterback_protocol::stamp::{Date, Dates, Lag, Watermark};
+use scatterback_protocol::stamp::{Date, Lag, Watermark};
 use scatterback_protocol::{FeatureLevel, Seq, Slot, Time};
 use std::time::Duration;
 
@@ -14,6 +14,27 @@ const JITTER: Duration = Duration::from_micros(100);
 pub fn set_time(log: &mut Log, now: Time, level: Option<FeatureLevel>) {
     log.sweeper.young.now = now;
     log.sweeper.young.has_whole_watermark = level >= Some(FeatureLevel::HEAVY_LOADS);
+    log.sweeper.young.has_lists = level >= Some(FeatureLevel::BACKENDS);
+}
+
+/// Whether entries may list their fields.
+#[inline]
+pub fn has_lists(log: &Log) -> bool {
+    log.sweeper.young.has_lists
+}
+
+/// A *sheet* is a tombstone that holds the earlier part of such a list.
+pub fn sheet_key(slot: Slot, id: u64) -> [u8; 13] {
+    let mut key = [0; 13];
+    key[..3].copy_from_slice(&crate::hidden_tag(slot));
+    key[3..5].copy_from_slice(b"d\x02");
+    key[5..].copy_from_slice(&id.to_le_bytes());
+    key
+}
+
+/// Whether this is such a key.
+pub fn is_sheet(slot: Slot, key: &[u8]) -> bool {
+    key.len() == 13 && key[..5] == sheet_key(slot, 0)[..5]
 }
 
 /// What it was last told.
@@ -26,9 +47,9 @@ pub fn time(log: &Log) -> Time {
 /// tombstone. Its checksum is not looked at, since a wrong
 /// date can misplace only a write that gets no answer.
 #[inline]
-pub fn of_key(log: &Log, slot: Slot, key: &[u8]) -> Option<(Kind, Dates)> {
+pub fn of_key<'l>(log: &'l Log, slot: Slot, key: &[u8]) -> Option<(Kind, EntryDates<'l>)> {
     let Some(location) = log.store.locate(slot, key) else {
-        return Some((Kind::Tombstone, Dates::NONE));
+        return Some((Kind::Tombstone, EntryDates::NONE));
     };
     let entry = log.store.entry(location);
     (entry.kind() != Kind::Intent).then(|| (entry.kind(), entry.dates()))

@@ -3,9 +3,12 @@
 mod commits;
 mod config;
 pub mod dates;
+pub mod expiries;
 mod gap;
 pub mod image;
 mod overhead;
+pub mod quotas;
+pub(crate) mod records;
 mod rollback;
 mod size;
 mod stranded;
@@ -131,6 +134,7 @@ impl Log {
     pub fn hand_over(&mut self, slots: SlotRange, assignment: AssignmentId) {
         self.adopt(slots, assignment, SlotState::Replaying);
         (slots.iter()).for_each(|slot| self.observers.orphans.forget_made_here(slot));
+        self.observers.feed.end_replay(slots);
     }
 
     /// Changes the state of those of the slots that are adopted.
@@ -143,6 +147,7 @@ impl Log {
                 self.replay.forget_patches(slot, &mut self.budget);
             }
         }
+        (state != SlotState::Replaying).then(|| self.observers.feed.end_replay(slots));
         self.sweeper.check_tombstones_again();
     }
 
@@ -331,7 +336,7 @@ impl Log {
             return self.append_removal_sent_at(slot, writes, sent_ms);
         }
         let outcome = self.append(slot, writes);
-        if outcome != Err(AppendError::OutOfMemory) || !self.budget.overdraft_applies_to(sent_ms) {
+        if !outcome.is_err_and(AppendError::is_full) || !self.budget.overdraft_applies_to(sent_ms) {
             return outcome;
         }
         let replaced_bytes = self.store.replaced_bytes(slot, writes);
@@ -443,6 +448,7 @@ impl Log {
             purpose: purpose.unless_deletion(writes),
             slot_state,
         };
+        quotas::admit(self, slot, writes, record.purpose)?;
         let memory = self.memory();
         if self.budget.is_nearly_full(&memory, record) {
             self.sweeper.note_nearly_full();
@@ -451,7 +457,7 @@ impl Log {
         if self.budget.refuses(&memory, record, replaced_bytes)
             || !self.tail.has_numbers_for(writes.len())
         {
-            return Err(AppendError::OutOfMemory);
+            return Err(quotas::for_lack_of_room(self, record.purpose));
         }
         let claim = (record.bytes, self.budget.ceiling_for(record));
         if self.tail.is_dropping()
@@ -470,22 +476,13 @@ impl Log {
             && memory.used_bytes() + 2 * record.bytes <= memory.limits.memory_bytes
             && memory.store.dead_key_bytes <= memory.slack_bytes() / 3
             && !self.observers.commits.are_disks_full;
-        let (store, observers) = (&mut self.store, &mut self.observers);
-        let appended = (self.tail).append(
-            store,
-            observers,
-            (slot, assignment),
-            (writes, record.bytes),
-            may_patch,
-        );
-        (self.budget).note_growth(memory.store.value_bytes(), store.footprint().value_bytes());
-        self.disk_log.note_appended(appended);
-        if let Some(trail) = &mut observers.captures.trail {
-            trail.add(slot, assignment, self.tail.last_seq(), writes);
+        let place = (slot, assignment);
+        match self.observers.feed.next {
+            None => records::push(self, place, (writes, bytes), may_patch),
+            Some(_) => records::push_with_change(self, place, (writes, bytes), may_patch),
         }
-        for _ in writes.iter().filter(|write| write.kind == Kind::Tombstone) {
-            self.sweeper.note_tombstone_written();
-        }
+        let value_bytes = self.store.footprint().value_bytes();
+        (self.budget).note_growth(memory.store.value_bytes(), value_bytes);
         Ok(self.last_seq())
     }
 
@@ -761,6 +758,7 @@ impl Log {
             keys: total.keys + self.observers.commits.key_count(SlotRange::ALL),
             keys_expiring: total.keys_expiring,
             keys_expired: self.keys_expired,
+            feed: self.feed().usage(total.change_bytes),
         }
     }
 
@@ -890,7 +888,8 @@ impl Log {
             let wall_ms = wall_ms + u64::from(Mutant::ExpireEarly.is_on()) * 86_400_000;
             let swept = turns::sweep_turn(self, wall_ms, may_append, write_waits);
             let tidied = may_append && self.tidy_turn();
-            swept || tidied || compacted || merged || is_shedding || is_forgetting
+            let trimmed = self.feed().bytes() > 0 && crate::feed::trim(self, wall_ms, may_append);
+            swept || tidied || trimmed || compacted || merged || is_shedding || is_forgetting
         })
     }
 }

@@ -31,7 +31,7 @@ fn adds_data(log: &Log, slot: Slot, writes: &[Write]) -> bool {
     use Kind::{Decision, DedupWatermark, Promise, Receipts, Tombstone, Verdict};
     let (mut plain, mut before, mut after) = (Vec::new(), 0, 0);
     for &write in writes {
-        match (write.kind, intent_of(slot, write)) {
+        match (write.kind, Intent::of(&entry_of(slot, write))) {
             (Receipts | DedupWatermark | Decision | Promise | Verdict, _) => {}
             (_, Some(intent)) => {
                 before += data_bytes(intent.current(false));
@@ -46,8 +46,8 @@ fn adds_data(log: &Log, slot: Slot, writes: &[Write]) -> bool {
     after > before + log.store.replaced_bytes(slot, &plain)
 }
 
-fn intent_of(slot: Slot, write: Write) -> Option<Intent> {
-    Intent::of(&Entry {
+pub(super) fn entry_of(slot: Slot, write: Write) -> Entry {
+    Entry {
         slot,
         assignment: AssignmentId(0),
         seq: Seq(0),
@@ -57,7 +57,7 @@ fn intent_of(slot: Slot, write: Write) -> Option<Intent> {
         value: write.value,
         ties: write.ties,
         dates: write.dates,
-    })
+    }
 }
 
 /// Without ties and dates, which an intent's new version cannot shed.

@@ -48,9 +48,11 @@ impl Prefix {
             log.adopt(slots, epoch, SlotState::Replaying);
         }
         log.observers.orphans.forget_origins();
+        log.sweeper.expired = None;
         log.observers.commits.end_all();
         log.observers.scars.end_holds(None);
         log.locks = Default::default();
+        log.observers.feed.forget_unsaved();
         log.forget_settled();
 
         log.tail.release_saves(Holder::Reader);

@@ -26,6 +26,7 @@ pub fn drop_unsaved(log: &mut Log) -> bool {
     log.observers.captures.forget_all();
     log.observers.commits.end_all();
     log.observers.scars.end_holds(None);
+    log.observers.feed.forget_unsaved();
     log.reservations.clear();
     log.sweeper.begin_anew();
     (log.merger).fold_anew(log.store.buffers(), &mut log.disk_log);

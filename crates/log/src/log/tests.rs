@@ -12,7 +12,7 @@ const VICTIM: Write = Write {
     key: b"victim",
     value: b"precious",
     ties: crate::Ties::None,
-    dates: scatterback_protocol::stamp::Dates::NONE,
+    dates: crate::EntryDates::NONE,
 };
 const FIRST_BUFFER: BufferId = BufferId(1);
 

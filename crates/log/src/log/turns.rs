@@ -1,9 +1,8 @@
 //! The turns of background work, each of which needs several parts of the log.
 
-use super::Log;
+use super::{Log, expiries};
 use crate::cleaner::{Candidates, Compactor};
-use scatterback_format::entry::Write;
-use scatterback_probes::{Mark, Mutant};
+use scatterback_probes::Mark;
 
 /// Returns whether a buffer is being compacted.
 pub fn compaction_turn(log: &mut Log, wall_ms: u64, write_waits: bool) -> bool {
@@ -93,33 +92,24 @@ fn close_open_buffers(log: &mut Log, garbage_max: usize) -> bool {
 pub fn sweep_turn(log: &mut Log, wall_ms: u64, may_append: bool, write_waits: bool) -> bool {
     let (parts, memory) = ((&log.store, &log.tail), log.memory());
     let mut turn = log.sweeper.begin_turn(parts, &memory, wall_ms, write_waits);
+    let has_more_due = log.sweeper.expired.is_some() && {
+        log.observers.soon.horizon = Some(log.sweeper.calendar.passed_at(log.sweeper.horizon_ms));
+        may_append && expiries::delete_due(log, wall_ms)
+    };
     while let Some(turn) = &mut turn
-        && let Some((slot, key)) =
-            (log.sweeper).next_expired((&mut log.store, &log.tail), &log.observers, wall_ms, turn)
+        && let Some((slot, key)) = (log.sweeper).next_expired(
+            (&mut log.store, &log.tail),
+            &mut log.observers,
+            wall_ms,
+            turn,
+        )
     {
-        let is_free = log.reservations.holder(slot, &key).is_none();
-        // (rule: trades-lock-first)
-        let is_lent = log.locks.is_lent(&key) && !Mutant::ExpireLent.is_on();
-        let may_append = may_append && !log.forbidden.iter().any(|it| it.contains(slot));
-        let may_append = may_append && !is_lent && (is_free || Mutant::ExpireReserved.is_on());
-        if may_append {
-            turn.append();
-        }
-        let tombstone = Write {
-            dates: super::dates::of_key(log, slot, &key)
-                .map(|it| it.1)
-                .unwrap_or_default(),
-            ..Write::tombstone(&key)
-        };
-        if may_append && log.append(slot, &[tombstone]).is_ok() {
-            Mark::KeyExpiredUnread.hit();
-            log.keys_expired += 1;
-        } else {
+        if !(may_append && expiries::delete(log, slot, &key, turn)) {
             log.sweeper.leave_expired();
         }
     }
     if let Some(bytes) = log.sweeper.take_needed_bytes() {
         (log.merger).allow_for_tombstones(bytes, &log.memory(), &log.disk_log);
     }
-    turn.is_some_and(|turn| turn.is_over() || write_waits)
+    has_more_due || turn.is_some_and(|turn| turn.is_over() || write_waits)
 }

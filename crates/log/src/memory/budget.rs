@@ -24,6 +24,9 @@ const OVERDRAFT_BYTES_MAX: usize = 16 << 20;
 /// within what a replay may use beyond the capacity.
 const CHANGES_PARTS: usize = 100;
 
+/// The feed may always have one part in this many of the memory.
+const FEED_PARTS_MIN: usize = 500;
+
 /// A receipt that adds more than this may use only half of an allowance, so that large replies
 /// cannot keep small ones out.
 const SMALL_RECEIPT_BYTES: usize = 256;
@@ -34,12 +37,21 @@ pub enum AppendError {
     /// The record would take the log beyond its capacity or its limit on growth.
     #[error("there is no memory left for more data")]
     OutOfMemory,
+    /// The record would take a prefix beyond this master's share of its quota.
+    #[error("a prefix has used up its quota")]
+    OverQuota,
     /// This is not a refusal: hold the write, and try again after [`crate::Log::maintain`].
     #[error("the cleaner has yet to make room")]
     CleanerBehind,
     /// The record would not fit even in an empty log.
     #[error("the key, the value or the transaction is too large")]
     TooLarge,
+}
+
+impl AppendError {
+    pub(crate) fn is_full(self) -> bool {
+        matches!(self, AppendError::OutOfMemory | AppendError::OverQuota)
+    }
 }
 
 /// What a record is for, which decides how much of the memory it may use.
@@ -289,6 +301,22 @@ impl Budget {
     pub fn room_to_grow(&self, memory: &Memory) -> usize {
         let limit = self.value_bytes_limit(memory, SlotState::Owned);
         limit.saturating_sub(memory.store.value_bytes())
+    }
+
+    /// Even beside values that are at their limit, the feed has enough for a reader that keeps up.
+    pub fn feed_bytes_max(&self, memory: &Memory, percent: u8) -> usize {
+        let all = self.limits.memory_bytes;
+        let most = all / 100 * usize::from(percent.max(1));
+        (self.room_to_grow(memory) / 2).clamp(all / FEED_PARTS_MIN, most)
+    }
+
+    /// The largest change that may go with a record of this size. The feed may be over its own limit for a while,
+    /// as when slots bring theirs along, but leaves the cleaner most of its room.
+    pub fn room_for_change(&self, memory: &Memory, bytes: usize) -> usize {
+        let all = self.limits.memory_bytes;
+        let most = self.limits.capacity_bytes + 2 * (all / FEED_PARTS_MIN);
+        let room = most.saturating_sub(memory.unreclaimable_bytes());
+        (room.min(all.saturating_sub(memory.used_bytes()))).saturating_sub(bytes)
     }
 
     pub fn allows(&self, allowance: Allowance, growth: usize, is_small: bool) -> bool {

@@ -52,6 +52,8 @@ pub struct Usage {
     pub keys_expiring: u64,
     /// How many keys have expired without being read.
     pub keys_expired: u64,
+    /// The feed's accounts. Its bytes are among the live ones.
+    pub feed: crate::feed::FeedUsage,
 }
 
 /// The marks in the diagram above, which follow from the configuration and the loan.
@@ -76,6 +78,8 @@ pub(crate) struct Footprint {
     pub entry_bytes: usize,
     /// The live tombstones, with their share of the index.
     pub tombstone_bytes: usize,
+    /// The same for the feed's changes, which give way to values.
+    pub change_bytes: usize,
     pub index_bytes: usize,
     /// Unlike `index_bytes` this does not jump when tables grow, so equal data weighs the same.
     pub index_average_bytes: usize,
@@ -152,10 +156,10 @@ impl Footprint {
         self.entry_bytes + self.index_average_bytes
     }
 
-    /// The live bytes without the tombstones.
+    /// The live bytes without the tombstones and the feed.
     #[inline]
     pub fn value_bytes(&self) -> usize {
-        self.live_bytes() - self.tombstone_bytes
+        self.live_bytes() - self.tombstone_bytes - self.change_bytes
     }
 }
 

@@ -12,6 +12,7 @@ use crate::store::damage::Verify;
 use crate::store::{KeyHash, Observer, Store};
 use crate::tail::SlotAsOf;
 use scatterback_format::entry::{Encoded, Kind};
+use scatterback_probes::Mutant;
 use scatterback_protocol::trail::Changes;
 use scatterback_protocol::{Seq, Slot, SlotRange};
 use std::collections::VecDeque;
@@ -49,6 +50,8 @@ struct Capture {
     slot: Slot,
     /// The instant: entries with higher numbers came later.
     last_seq: Seq,
+    /// The keys of the promises in whose place it is to give out their decisions, once those are known.
+    promised: Vec<[u8; 12]>,
     /// The lowest hash that the scan has yet to visit. None once it has ended.
     unscanned: Option<u32>,
     /// The copies are kept in chunks of about [`STEP_BYTES`].
@@ -65,11 +68,14 @@ impl Captures {
         store: &Store,
         slot: Slot,
         state: SlotAsOf,
+        mut promised: Vec<[u8; 12]>,
         wall_ms: u64,
     ) -> Option<CaptureStep> {
+        promised.retain(|_| !Mutant::FeedCopyLacksPromises.is_on());
         let mut capture = Capture {
             slot,
             last_seq: state.last_seq,
+            promised,
             unscanned: Some(0),
             preserved: VecDeque::new(),
             preserved_bytes: 0,
@@ -107,7 +113,7 @@ impl Captures {
             None => capture.scan(store),
         };
         let preserved_bytes = capture.preserved_bytes;
-        let next = (capture.unscanned.is_some() || preserved_bytes > 0).then(|| {
+        let next = (!capture.is_given_out() || !capture.promised.is_empty()).then(|| {
             // Only one log ever has a slot under one assignment, so no other log takes this cursor.
             let assignment = store.index().assignment(capture.slot).unwrap_or_default();
             self.steps = self.steps.wrapping_add(1).max(1);
@@ -121,6 +127,11 @@ impl Captures {
             next,
             preserved_bytes,
         }
+    }
+
+    pub fn is_in_doubt(&self, slot: Slot, cursor: u64) -> bool {
+        let is_waiting = |it: &Capture| it.is_given_out() && !it.promised.is_empty();
+        (self.open.iter()).any(|it| (it.slot, it.cursor) == (slot, cursor) && is_waiting(it))
     }
 
     pub fn read_trail(
@@ -180,11 +191,28 @@ impl Observer for Captures {
         }
         if let Some(old) = old.filter(|_| !self.open.is_empty()) {
             self.preserve(hash, old);
+            if old.kind() == Kind::Promise {
+                let captures = self.open.iter_mut().filter(|it| it.slot == hash.slot);
+                captures.for_each(|it| it.settle(new));
+            }
         }
     }
 }
 
 impl Capture {
+    fn is_given_out(&self) -> bool {
+        self.unscanned.is_none() && self.preserved_bytes == 0
+    }
+
+    /// This entry replaces a promise.
+    #[cold]
+    fn settle(&mut self, outcome: Encoded) {
+        let awaited = self.promised.extract_if(.., |key| key == outcome.key());
+        if awaited.count() > 0 && outcome.kind() == Kind::Decision {
+            self.keep(outcome.bytes());
+        }
+    }
+
     fn keep(&mut self, entry: &[u8]) {
         match self.preserved.back_mut().filter(|it| it.len() < STEP_BYTES) {
             Some(copies) => copies.extend_from_slice(entry),
@@ -209,7 +237,8 @@ impl Capture {
     /// An intent is given out as it is, since only the reader learns which version counts.
     fn shown<'e>(&self, stored: Encoded<'e>) -> Option<&'e [u8]> {
         let is_included = stored.seq() <= self.last_seq && stored.kind() != Kind::Tombstone;
-        (is_included && trail::is_wanted(stored.kind())).then(|| stored.bytes())
+        let is_awaited = self.promised.iter().any(|key| key == stored.key());
+        (is_included && !is_awaited && trail::is_wanted(stored.kind())).then(|| stored.bytes())
     }
 }
 

@@ -6,6 +6,7 @@ mod due;
 mod orphans;
 mod receipts;
 mod scars;
+mod soon;
 mod trail;
 
 pub use capture::CaptureStep;
@@ -15,6 +16,7 @@ pub use due::{DueCursor, DueHashes};
 pub use orphans::{OrphanCandidate, OrphanCandidates};
 pub use receipts::ReceiptCursor;
 pub use scars::{SlotScars, scar_key};
+pub(crate) use soon::Soon;
 
 use crate::store::{KeyHash, Observer};
 use capture::Captures;
@@ -29,9 +31,11 @@ pub(crate) struct Observers {
     pub captures: Captures,
     pub commits: Commits,
     pub due: DueHashes,
+    pub feed: crate::feed::Feed,
     pub orphans: OrphanCandidates,
     pub receipts: ReceiptIndex,
     pub scars: scars::Scars,
+    pub soon: Soon,
 }
 
 impl Observers {
@@ -40,6 +44,7 @@ impl Observers {
         self.captures.forget_slot(slot);
         self.commits.forget_slot(slot);
         self.due.forget_slot(slot);
+        self.feed.forget_slot(slot);
         self.scars.forget_slot(slot);
     }
 }
@@ -48,6 +53,7 @@ impl Observer for Observers {
     #[inline]
     fn observe(&mut self, hash: KeyHash, old: Option<Encoded>, new: Encoded) {
         self.captures.observe(hash, old, new);
+        self.soon.offer(new);
         // The others have nothing to do with these.
         let is_plain =
             |it: Encoded| matches!(it.kind(), Kind::String | Kind::Page | Kind::Tombstone);
@@ -59,5 +65,6 @@ impl Observer for Observers {
         self.orphans.observe(hash, old, new);
         self.commits.observe(hash, old, new);
         self.scars.observe(hash, old, new);
+        self.feed.observe(hash, old, new);
     }
 }

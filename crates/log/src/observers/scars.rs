@@ -93,6 +93,7 @@ impl Scars {
                 hidden(),
                 Some([b'r' | b'q' | b'v' | b's', ..] | [b'd', _, _, _, _, _])
             )
+            && !crate::dates::is_sheet(slot, key)
             && !Mutant::ScarDropsTombstones.is_on()
     }
 

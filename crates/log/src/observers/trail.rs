@@ -26,7 +26,10 @@ pub(crate) struct Trail {
 
 /// Whether a snapshot needs such entries to work out what its keys hold.
 pub(super) fn is_wanted(kind: Kind) -> bool {
-    !matches!(kind, Kind::Anchor | Kind::Receipts | Kind::DedupWatermark)
+    !matches!(
+        kind,
+        Kind::Anchor | Kind::Receipts | Kind::DedupWatermark | Kind::Change | Kind::Floor
+    )
 }
 
 impl Trail {

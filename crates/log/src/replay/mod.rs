@@ -10,10 +10,11 @@ mod shedder;
 pub(crate) use shedder::Shedder;
 
 use crate::disk_log::{DiskLog, RevisionId};
+use crate::feed::{self, Concession};
 use crate::memory::{Backpressure, Budget};
 use crate::observers::Observers;
 use crate::store::damage::Verify;
-use crate::store::{Buffer, Buffers, Handle, KeyHash, Store};
+use crate::store::{Buffer, Buffers, Found, Handle, KeyHash, Store};
 use crate::turn::{BATCH_ENTRIES, FREED_BYTES_PER_TURN};
 use patches::HeldPatches;
 use scatterback_format::entry::{Corrupt, Encoded, Entry, Kind};
@@ -231,7 +232,10 @@ impl Replay {
             let patched = logged.and_then(|it| self.patches.applied_to(hash, it));
             if let Some(bytes) = &patched {
                 (self.is_unfinished, self.was_active) = (true, true);
-                self.add(target, patches::parse(bytes), hash)?;
+                match self.add(target, patches::parse(bytes), hash) {
+                    Err(ReplayError::OutOfMemory) if self.give_up_changes(target) => continue,
+                    added => added?,
+                }
             }
             *bytes_left =
                 bytes_left.saturating_sub(PATCHING_BYTES + 2 * patched.map_or(0, |it| it.len()));
@@ -386,10 +390,13 @@ impl Replay {
                         _ => it.seq < entry.seq(),
                     });
                     while let Err(error) = self.add(target, entry, hash) {
-                        if error != ReplayError::OutOfMemory || self.patches.ready.is_empty() {
+                        if error != ReplayError::OutOfMemory {
+                            return Err(error);
+                        } else if !self.patches.ready.is_empty() {
+                            self.apply_patches(target, &mut 1)?;
+                        } else if !self.give_up_changes(target) {
                             return Err(error);
                         }
-                        self.apply_patches(target, &mut 1)?;
                     }
                 }
                 *consumed += entry.len();
@@ -447,6 +454,10 @@ impl Replay {
             self.hold(target.budget, entry, hash, logged);
             return Ok(());
         }
+        let feed = &mut target.observers.feed;
+        if entry.kind() == Kind::Change && !feed.takes_replayed(hash.slot, entry.seq()) {
+            return Ok(());
+        }
         let patched = self.patches.applied_to(hash, entry);
         let entry = patched.as_deref().map_or(entry, patches::parse);
         // The old entry is about to lose by its number, which must therefore be right.
@@ -455,7 +466,32 @@ impl Replay {
             entry,
             old_bytes + self.patches.bytes_through(hash, entry.key(), entry.seq()),
         )?;
+        self.insert(target, (entry, assignment), hash, old);
+        Ok(())
+    }
 
+    /// Frees some of the memory that the feed's changes take, and returns whether there were any.
+    #[cold]
+    fn give_up_changes(&mut self, target: &mut Target) -> bool {
+        let concession = feed::concede(&mut target.observers.feed, target.store);
+        if let Some(Concession::Floor(bytes)) = &concession {
+            let (floor, index) = (patches::parse(bytes), target.store.index());
+            let hash = index.hash(floor.slot(), floor.key());
+            let assignment = index.assignment(hash.slot).expect("it is being replayed");
+            let old = target.store.find(hash, floor.key());
+            self.insert(target, (floor, assignment), hash, old);
+        }
+        concession.is_some()
+    }
+
+    #[inline(always)]
+    fn insert(
+        &mut self,
+        target: &mut Target,
+        (entry, assignment): (Encoded, AssignmentId),
+        hash: KeyHash,
+        old: Option<Found>,
+    ) {
         let store = &mut *target.store;
         let live_before = store.footprint().live_bytes() as u64;
         let side = (store.buffers_mut()).side_with_room(&mut self.buffers, entry.len());
@@ -469,7 +505,6 @@ impl Replay {
         self.added_bytes = (self.added_bytes + live_after).saturating_sub(live_before);
         self.arrivals.highest_seq = self.arrivals.highest_seq.max(entry.seq());
         self.arrivals.has_tombstone |= entry.kind() == Kind::Tombstone;
-        Ok(())
     }
 }
 

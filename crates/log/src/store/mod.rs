@@ -11,6 +11,7 @@ pub(crate) mod damage;
 mod dead_tombstones;
 mod image;
 mod index;
+pub(crate) mod meter;
 mod page_pool;
 mod parts;
 pub(crate) mod patcher;
@@ -49,6 +50,10 @@ pub(crate) struct Store {
     block_sums: parts::BlockSums,
     /// No entry that was removed from the index had a higher number.
     pub newest_removed: Seq,
+    /// None while there are no quotas.
+    pub meter: Option<Box<meter::Meter>>,
+    /// Of the definitions that they are from.
+    pub meter_revision: u64,
 }
 
 /// Is told of each entry that is about to become the newest of its key.
@@ -74,6 +79,8 @@ impl Store {
             dropped: Vec::new(),
             block_sums: Default::default(),
             newest_removed: Seq(0),
+            meter: None,
+            meter_revision: 0,
         }
     }
 
@@ -100,6 +107,7 @@ impl Store {
         Footprint {
             entry_bytes: total.bytes as usize,
             tombstone_bytes: total.tombstone_memory_bytes(),
+            change_bytes: total.change_bytes as usize,
             index_bytes: self.index.memory_bytes(),
             index_average_bytes: self.index.average_bytes(),
             buffer_bytes: self.buffers.held_bytes(),
@@ -113,11 +121,17 @@ impl Store {
     // Slots.
 
     pub fn assign(&mut self, slot: Slot, assignment: AssignmentId, state: SlotState) {
+        if let (Some(meter), None) = (&mut self.meter, self.index.state(slot)) {
+            meter.note_slot(slot, 1);
+        }
         self.index.assign(slot, assignment, state);
     }
 
     /// Forgets the slot at once. Its entries become garbage in [`Self::release_dropped`].
     pub fn unassign(&mut self, slot: Slot) {
+        if let (Some(meter), Some(_)) = (&mut self.meter, self.index.state(slot)) {
+            meter.note_slot(slot, -1);
+        }
         self.dropped.extend(self.index.unassign(slot));
     }
 
@@ -222,6 +236,17 @@ impl Store {
         count: usize,
         mut visit: impl FnMut(Option<Encoded<'a>>),
     ) -> Option<u32> {
+        self.skim(slot, cursor, count, |it| visit(it.map(|it| it.verified())))
+    }
+
+    /// As [`Self::scan_visible`], but checks no checksum.
+    pub fn skim<'a>(
+        &'a self,
+        slot: Slot,
+        cursor: u32,
+        count: usize,
+        mut visit: impl FnMut(Option<Encoded<'a>>),
+    ) -> Option<u32> {
         let hidden_bit = self.index.hidden_bit();
         // So that their cache misses overlap.
         self.index.scan(
@@ -235,7 +260,7 @@ impl Store {
             },
         );
         self.index.scan(slot, cursor, count, |hash, location| {
-            visit((hash & hidden_bit == 0).then(|| self.entry(location).verified()))
+            visit((hash & hidden_bit == 0).then(|| self.entry(location)))
         })
     }
 
@@ -329,6 +354,10 @@ impl Store {
         observer: &mut impl Observer,
     ) {
         let new_entry = self.buffers.entry(location);
+        if let Some(meter) = &mut self.meter {
+            let old_entry = old.map(|it| self.buffers.entry(it.location));
+            meter.note(hash, old_entry, Some(new_entry));
+        }
         let new = Tally::of(new_entry);
         let Some(old) = old else {
             observer.observe(hash, None, new_entry);
@@ -389,12 +418,13 @@ impl Store {
         for handle in self.buffers.chain(to).iter().flat_map(Chain::handles) {
             self.buffers.note_pinning_key(handle, hash);
         }
-        let (newest, earlier) = (self.entry(found.location), self.entry(to));
+        let (newest, earlier) = (self.buffers.entry(found.location), self.buffers.entry(to));
         assert!(
             newest.key() == earlier.key(),
             "an entry is of the key that it returns to"
         );
         observer.observe(hash, Some(newest), earlier);
+        (self.meter.iter_mut()).for_each(|it| it.note(hash, Some(newest), Some(earlier)));
         let (gone, back) = (Tally::of(newest), Tally::of(earlier));
         self.buffers.mark_dead(found.location, None);
         self.index.replace(found, gone, to, back);
@@ -456,10 +486,19 @@ impl Store {
         self.index.relocate(found, location);
     }
 
+    /// Makes a key's entry garbage without a tombstone, so a replay may bring it back.
+    pub fn drop_entry(&mut self, slot: Slot, key: &[u8]) {
+        let hash = self.index.hash(slot, key);
+        if let Some(found) = self.find(hash, key) {
+            self.remove(hash, found);
+        }
+    }
+
     /// Turns a live entry into garbage, and leaves its key without any.
     pub fn remove(&mut self, hash: KeyHash, found: Found) {
-        let entry = Tally::of(self.entry(found.location));
-        self.index.remove(hash, found, entry);
+        let entry = self.buffers.entry(found.location);
+        (self.meter.iter_mut()).for_each(|it| it.note(hash, Some(entry), None));
+        self.index.remove(hash, found, Tally::of(entry));
         self.buffers.mark_dead(found.location, None);
     }
 }

@@ -2,7 +2,7 @@
 
 use super::damage::Verify;
 use super::{Buffers, Handle, KeyHash, Location, Stage};
-use scatterback_format::entry::{Kind, Write, date_bytes};
+use scatterback_format::entry::{EntryDates, Kind, Write, date_bytes};
 use scatterback_format::patch;
 use scatterback_probes::Mark;
 use scatterback_protocol::{AssignmentId, Seq};
@@ -12,8 +12,9 @@ pub const VALUE_BYTES_MIN: usize = 224;
 
 #[derive(Default)]
 pub struct Patcher {
-    /// The value of the last patch.
+    /// The value of the last patch, and its list of fields.
     value: Vec<u8>,
+    fields: Vec<u8>,
 }
 
 /// What a write becomes part of.
@@ -53,9 +54,13 @@ impl Patcher {
         let (base, (holder, _)) = (buffers.entry(old), buffers.unpack(old));
         let mut chain = buffers.holders(old);
         let bytes = write.encoded_bytes();
+        patch::diff_fields(base.listed_fields(), write.dates.fields, &mut self.fields);
+        let (key, fields) = (write.dates.key, &self.fields[..]);
+        let dates = EntryDates { key, fields };
+        let frame_bytes = bytes - write.value.len() - date_bytes(write.dates) + date_bytes(dates);
         let room = chain
-            .room(bytes, date_bytes(write.dates))
-            .checked_sub(bytes - write.value.len())?;
+            .room(frame_bytes + write.value.len(), date_bytes(dates))
+            .checked_sub(frame_bytes)?;
         // A merge folds only saved composites, and must not wait for one after another.
         let is_being_merged = chain
             .handles()
@@ -71,19 +76,24 @@ impl Patcher {
         if !buffers[holder].holds_composites() {
             buffers.note_pinning_key(holder, hash);
         }
-        if chain.extend(head, bytes - write.value.len() + self.value.len()) {
+        if chain.extend(head, frame_bytes + self.value.len()) {
             buffers.note_pinning_key(head, hash);
         }
         let composite = buffers.push_composite(&chain, bytes, |out| {
             write.encode(hash.slot, place.assignment, place.seq, true, out)
         });
-        patch::seal(&mut self.value, base_seq, buffers.entry(composite));
+        patch::seal(
+            (&mut self.value, fields),
+            base_seq,
+            buffers.entry(composite),
+        );
         let (kind, value) = (Kind::Patch, &self.value[..]);
         let stored = place.push(
             buffers,
             &Write {
                 kind,
                 value,
+                dates,
                 ..*write
             },
         );

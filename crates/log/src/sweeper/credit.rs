@@ -18,6 +18,11 @@ pub(super) struct Credit {
 }
 
 impl Credit {
+    /// How long it takes to earn the reading of so many entries.
+    pub fn ms_for(entries: u64) -> u64 {
+        entries / PER_MS as u64
+    }
+
     pub fn is_spent(&self) -> bool {
         self.entries == 0
     }

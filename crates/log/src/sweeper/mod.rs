@@ -19,7 +19,7 @@ use crate::tail::Tail;
 use crate::turn::Turn;
 use credit::Credit;
 use dead_keys::DeadKeyFilter;
-use scatterback_format::entry::Kind;
+use scatterback_format::entry::{Encoded, Kind};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::Slot;
 use scatterback_protocol::steady::Calendar;
@@ -35,6 +35,10 @@ pub(crate) struct Sweeper {
     pub unconfirmed_ms: u64,
     /// A key has been left for that reason.
     pub awaits_jurors: bool,
+    /// The keys that have been deleted and not told of. None unless that has events.
+    pub expired: Option<Vec<Vec<u8>>>,
+    /// A sweep then also looks for the keys that expire before this. Otherwise it is 0.
+    pub horizon_ms: u64,
     sweep: Option<Sweep>,
     /// How many sweeps there have been, which salts the next filter.
     sweeps: u64,
@@ -124,16 +128,28 @@ impl Sweeper {
         write_waits: bool,
     ) -> Option<Turn> {
         self.credit.earn_for_turn(wall_ms, write_waits);
+        // A sweep also reads the entries that are garbage.
+        let sweep_ms = || SWEEP_INTERVAL_MS + Credit::ms_for(store.index().total().entries);
+        self.horizon_ms = self
+            .expired
+            .as_ref()
+            .map_or(0, |_| wall_ms + 6 * sweep_ms());
         let tombstone_bytes = memory.store.tombstone_bytes;
         // Tombstones take room from the cleaner, and a recovery has to read them.
         let tolerated = (memory.room_bytes() / 4)
             .min(memory.store.live_bytes() / 16 + memory.limits.segment_bytes);
         if self.sweep.is_none() {
-            self.should_check_tombstones |= self.young.are_due(tolerated / 2);
+            self.should_check_tombstones |= self.young.are_due(young::Allowance {
+                bytes: tolerated / 2,
+                fresh_bytes: memory.room_bytes() / 8,
+            });
+            let rests = self.young.may_rest(tombstone_bytes) && !write_waits;
             let are_piling_up = tombstone_bytes > self.tombstone_bytes_left + tolerated / 2;
             let is_due = wall_ms.abs_diff(self.started_at_ms) >= SWEEP_INTERVAL_MS;
-            if is_due || are_piling_up && self.should_check_tombstones {
+            if is_due || are_piling_up && self.should_check_tombstones && !rests {
+                let is_put_off = rests && std::mem::take(&mut self.should_check_tombstones);
                 self.sweep = self.start_sweep(store, tail, wall_ms);
+                self.should_check_tombstones |= is_put_off;
             }
         }
         let sweep = self.sweep.as_mut()?;
@@ -149,7 +165,7 @@ impl Sweeper {
     pub fn next_expired(
         &mut self,
         (store, tail): (&mut Store, &Tail),
-        observers: &Observers,
+        observers: &mut Observers,
         wall_ms: u64,
         turn: &mut Turn,
     ) -> Option<(Slot, Vec<u8>)> {
@@ -168,21 +184,7 @@ impl Sweeper {
                         sweep.walk.leave_expired();
                         continue;
                     }
-                    // A newer entry may still be to come, which the tombstone would hide.
-                    let is_replaying = store.index().state(slot) == Some(SlotState::Replaying);
-                    // No source knows of a collection that was made here.
-                    let id = entry
-                        .decode()
-                        .value
-                        .first_chunk()
-                        .filter(|_| entry.kind() == Kind::Root);
-                    let is_own = id.is_some_and(|&it| {
-                        observers.orphans.is_made_here(slot, u64::from_le_bytes(it))
-                    });
-                    // A lost write may have prolonged its life (rule: scars-refuse-what-is-lost).
-                    let is_lost = observers.scars.cover(slot, entry.key(), Some(entry.seq()))
-                        && !Mutant::ExpireUnderScar.is_on();
-                    if !is_lost && (!is_replaying || is_own || Mutant::ExpireDuringReplay.is_on()) {
+                    if may_expire(store, observers, slot, entry) {
                         return Some((slot, entry.key().to_vec()));
                     }
                     sweep.walk.leave_expired();
@@ -194,10 +196,11 @@ impl Sweeper {
             }
             let wanted = Wanted {
                 expired_before_ms: wall_ms,
+                horizon_ms: self.horizon_ms,
                 calendar: self.calendar,
                 tombstones: sweep.filter.is_some(),
             };
-            match sweep.walk.step(store, wanted, turn) {
+            match sweep.walk.step(store, (wanted, &mut observers.soon), turn) {
                 Step::Read(entries) => self.credit.spend(entries),
                 Step::MissedTombstones => self.should_check_tombstones = true,
                 Step::Finished => {
@@ -235,7 +238,7 @@ impl Sweeper {
         if !checks
             && buffers
                 .iter()
-                .all(|(_, it)| it.first_expiry_ms(&self.calendar) >= wall_ms)
+                .all(|(_, it)| it.first_expiry_ms(&self.calendar) >= wall_ms.max(self.horizon_ms))
         {
             return None;
         }
@@ -276,14 +279,12 @@ impl Sweeper {
             return;
         }
         let bytes = Tally::of(entry).tombstone_memory_bytes();
-        let is_hidden = entry
-            .key()
-            .starts_with(&crate::hidden_tag(lookup.hash.slot));
+        let sort = young::Sort::of(lookup.hash.slot, entry.key());
         match Verdict::of(state, is_covered, may_hide_value) {
             Verdict::KeepForSource => Mark::TombstoneKeptForSource.hit(),
             Verdict::CheckAgain => self.should_check_tombstones = true,
             Verdict::Needed => sweep.needed_bytes += bytes,
-            Verdict::Drop if self.young.keeps(entry.dates(), is_hidden, bytes) => {}
+            Verdict::Drop if self.young.keeps(entry.dates().key, sort, bytes) => {}
             Verdict::Drop => {
                 Mark::TombstoneDropped.hit();
                 store.newest_removed = store.newest_removed.max(entry.seq());
@@ -292,6 +293,19 @@ impl Sweeper {
             }
         }
     }
+}
+
+/// Whether a live entry whose deadline has passed is the key's last.
+pub(crate) fn may_expire(store: &Store, observers: &Observers, slot: Slot, entry: Encoded) -> bool {
+    // A newer entry may still be to come, which the tombstone would hide.
+    let is_replaying = store.index().state(slot) == Some(SlotState::Replaying);
+    // No source knows of a collection that was made here.
+    let id = (entry.decode().value.first_chunk()).filter(|_| entry.kind() == Kind::Root);
+    let is_own = id.is_some_and(|&it| observers.orphans.is_made_here(slot, u64::from_le_bytes(it)));
+    // A lost write may have prolonged its life (rule: scars-refuse-what-is-lost).
+    let is_lost = observers.scars.cover(slot, entry.key(), Some(entry.seq()))
+        && !Mutant::ExpireUnderScar.is_on();
+    !is_lost && (!is_replaying || is_own || Mutant::ExpireDuringReplay.is_on())
 }
 
 impl Verdict {
@@ -328,7 +342,7 @@ mod tests {
         {
             while let Some((_, key)) = sweeper.next_expired(
                 (&mut it.store, &it.tail),
-                &Default::default(),
+                &mut Default::default(),
                 wall_ms,
                 &mut turn,
             ) {
@@ -397,7 +411,7 @@ mod tests {
             while let Some(mut turn) =
                 sweeper.begin_turn((&it.store, &it.tail), &it.memory(), 1000, false)
             {
-                sweeper.next_expired((&mut it.store, &it.tail), &observers, 1000, &mut turn);
+                sweeper.next_expired((&mut it.store, &it.tail), &mut observers, 1000, &mut turn);
             }
             for (key, is_kept) in &cases {
                 assert_eq!(it.value(key).is_some(), *is_kept, "{}", key.escape_ascii());

@@ -1,5 +1,6 @@
 //! One walk through all buffers, which yields the entries that are tombstones or have expired.
 
+use crate::observers::Soon;
 use crate::store::{BufferId, Buffers, Handle, Lookup, Store};
 use crate::turn::{BATCH_ENTRIES, Turn};
 use scatterback_format::entry::Kind;
@@ -10,6 +11,8 @@ use std::ops::Range;
 #[derive(Clone, Copy)]
 pub(super) struct Wanted {
     pub expired_before_ms: u64,
+    /// The keys that expire later, but before this, are offered to [`Soon`].
+    pub horizon_ms: u64,
     pub calendar: Calendar,
     pub tombstones: bool,
 }
@@ -51,9 +54,14 @@ impl Walk {
     }
 
     /// Reads one batch of entries, or moves on to the next buffer.
-    pub fn step(&mut self, store: &Store, wanted: Wanted, turn: &mut Turn) -> Step {
+    pub fn step(
+        &mut self,
+        store: &Store,
+        (wanted, soon): (Wanted, &mut Soon),
+        turn: &mut Turn,
+    ) -> Step {
         if let Some(visit) = &mut self.visit {
-            return Step::Read(visit.read_batch(store, wanted, turn));
+            return Step::Read(visit.read_batch(store, (wanted, soon), turn));
         }
         let Some(handle) = store.buffers().first_of(self.unvisited.clone()) else {
             return Step::Finished;
@@ -62,7 +70,8 @@ impl Walk {
         let buffer = &store.buffers()[handle];
         self.unvisited.start = BufferId(buffer.id().0 + 1);
         let has_tombstones = wanted.tombstones && buffer.has_live_tombstones();
-        let has_expired = buffer.first_expiry_ms(&wanted.calendar) < wanted.expired_before_ms;
+        let until_ms = wanted.expired_before_ms.max(wanted.horizon_ms);
+        let has_expired = buffer.first_expiry_ms(&wanted.calendar) < until_ms;
         if buffer.is_being_cleaned() && has_tombstones {
             return Step::MissedTombstones;
         }
@@ -103,7 +112,12 @@ impl Walk {
 
 impl Visit {
     /// Returns how many entries it read.
-    fn read_batch(&mut self, store: &Store, wanted: Wanted, turn: &mut Turn) -> usize {
+    fn read_batch(
+        &mut self,
+        store: &Store,
+        (wanted, soon): (Wanted, &mut Soon),
+        turn: &mut Turn,
+    ) -> usize {
         let buffer = &store.buffers()[self.buffer];
         assert!(self.found.is_none() && !buffer.is_being_cleaned());
         let (mut found, mut read) = (Vec::new(), 0);
@@ -114,6 +128,7 @@ impl Visit {
                 deadline.is_some_and(|it| wanted.calendar.end_ms(it) < wanted.expired_before_ms);
             if !has_expired {
                 self.deadlines.add(deadline);
+                soon.offer(entry);
             }
             if has_expired || (wanted.tombstones && entry.kind() == Kind::Tombstone) {
                 found.push(store.start_lookup(store.buffers().location(self.buffer, self.offset)));

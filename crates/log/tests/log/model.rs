@@ -317,7 +317,7 @@ impl World {
                 let bytes: usize = writes.iter().map(Write::encoded_bytes).sum();
                 assert!(usage.live_bytes + bytes as u64 > usage.capacity_bytes);
             }
-            Err(AppendError::TooLarge) => unreachable!(),
+            Err(AppendError::TooLarge | AppendError::OverQuota) => unreachable!(),
         }
         Ok(())
     }

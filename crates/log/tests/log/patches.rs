@@ -62,7 +62,7 @@ fn a_change_costs_the_disk_the_same_in_a_value_of_any_size_and_at_any_time() {
     }
 }
 
-fn log_of(memory_bytes: usize, state: SlotState) -> Log {
+pub fn log_of(memory_bytes: usize, state: SlotState) -> Log {
     let mut log = Log::new(Config {
         memory_bytes,
         segment_bytes: 64 << 10,
@@ -95,7 +95,11 @@ fn bases_and_patches() -> [Vec<u8>; 2] {
 }
 
 /// Replays and applies all, within the log's memory. Returns how much of that is used in the end.
-fn replay(log: &mut Log, mut entries: &[u8], memory_bytes: usize) -> Result<usize, ReplayError> {
+pub fn replay(
+    log: &mut Log,
+    mut entries: &[u8],
+    memory_bytes: usize,
+) -> Result<usize, ReplayError> {
     for wall_ms in 0..100_000 {
         let is_done = match entries {
             [] => log.apply_patches(&mut 4096),

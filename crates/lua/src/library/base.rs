@@ -87,7 +87,11 @@ fn protect(vm: &mut Vm, at: usize, wanted: u16) -> Run<Option<Value>> {
 
 fn pcall(vm: &mut Vm, args: Args) -> Run<usize> {
     args.any(vm, 1)?;
-    let Some(mut error) = protect(vm, args.function + 1, ALL)? else {
+    let plain_nesting = vm.plain_nesting;
+    vm.plain_nesting += usize::from(vm.nesting == plain_nesting);
+    let outcome = protect(vm, args.function + 1, ALL);
+    vm.plain_nesting = plain_nesting;
+    let Some(mut error) = outcome? else {
         vm.thread.stack[args.function] = Value::Bool(true);
         return Ok(vm.thread.stack.len() - args.function);
     };

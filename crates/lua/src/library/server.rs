@@ -2,13 +2,15 @@
 
 use super::{Args, Native, give, give_string, native};
 use crate::heap::Heap;
-use crate::meter::{Halt, STEP};
+use crate::meter::{ALLOCATION, Halt, STEP};
 use crate::value::{Str, TableId, Value};
 use crate::vm::{Fault, Run, Vm};
 use crate::{Digest, number, operators, replies};
 
 /// So many arguments are passed without an allocation.
 const FEW_ARGUMENTS: usize = 12;
+/// A longer message for the log is cut.
+const LOGGED_BYTES_MAX: usize = 1024;
 
 pub static FUNCTIONS: &[Native] = &[
     native("acl_check_cmd", acl_check_cmd),
@@ -176,11 +178,24 @@ fn give_reply(
     give(vm, [reply])
 }
 
-/// The message is dropped, or any user could fill the operator's log.
 pub fn log(vm: &mut Vm, args: Args) -> Run<usize> {
     let why = match operators::to_number(vm, args.get(vm, 1))? {
         _ if args.count < 2 => "ERR server.log() requires two arguments or more.",
-        Some(0.0..4.0) => return Ok(0),
+        Some(level @ 0.0..4.0) => {
+            let mut line = Vec::new();
+            for at in 2..=args.count {
+                vm.heap.meter.charge(STEP)?;
+                // As in Valkey, what is neither a string nor a number is left out.
+                if let Some(word) = operators::to_str(vm, args.get(vm, at))? {
+                    let gap = (at > 2).then_some(&b' ');
+                    let bytes = gap.into_iter().chain(vm.heap.bytes(word));
+                    line.extend(bytes.take(LOGGED_BYTES_MAX - line.len()));
+                }
+            }
+            vm.heap.meter.charge(ALLOCATION + 4 * line.len())?;
+            vm.server.log(level as u8, &line);
+            return Ok(0);
+        }
         Some(_) => "ERR Invalid log level.",
         None => "ERR First argument must be a number (log level).",
     };

@@ -4,11 +4,84 @@
 mod confinement;
 mod rig;
 
-use rig::{WORK_MAX, hostile_scripts, run};
+use rig::{WORK_MAX, hostile_scripts, run, run_within};
 use scatterback_lua::Sandbox;
 
 fn reply(sandbox: &mut Sandbox, source: &str) -> String {
     run(sandbox, source.as_bytes(), WORK_MAX).0.unwrap()
+}
+
+/// Each kind of holder keeps something that was made among the garbage, and that must be the same afterwards.
+#[test]
+fn a_long_script_needs_memory_only_for_what_it_still_uses() {
+    let source = "
+        local function litter(n)
+            for i = 1, n do local it = cjson.decode(cjson.encode({i, {name = ('x'):rep(2000) .. i}})) end
+        end
+        local function fresh(i) litter(5) return 'value ' .. i end
+        local kept, byTable, key = {}, {}, {}
+        byTable[key] = fresh('by table')
+        local captured = fresh('captured')
+        local words = (fresh('a') .. ' ' .. fresh('b')):gmatch('%a+')
+        local waiting = coroutine.wrap(function(own) local t = {own .. '!'} coroutine.yield() return t[1] end)
+        waiting(fresh('waiting'))
+        local child = setmetatable({}, {__index = {inherited = fresh('meta')}})
+        local loaded = loadstring('return \"constant\"')
+        KEYS[2] = fresh('global')
+        assert(pcall(function()
+            for i = 1, 200 do litter(100) kept[fresh(i)] = {fresh(-i):sub(3), ''} end
+        end))
+        local sorted = {fresh(2), fresh(1)}
+        table.sort(sorted, function(a, b) litter(2000) return a < b end)
+        local count = 0
+        for name, it in pairs(kept) do
+            kept[name] = nil
+            litter(100)
+            count = count + 1
+            assert(name == 'value ' .. count and it[1] .. it[2] == 'lue -' .. count)
+        end
+        local all = {byTable[key], (function() return captured end)(), words() .. words(), waiting(),
+            child.inherited, loaded(), KEYS[2], sorted[1], count}
+        return table.concat(all, ',')";
+    let within = |source: &str| {
+        run_within(
+            &mut Sandbox::default(),
+            source.as_bytes(),
+            usize::MAX,
+            96 << 20,
+        )
+        .0
+    };
+    let expected = "value by table,value captured,valuea,value waiting!,value meta,constant,value global,value 1,200";
+    assert_eq!(
+        within(source).unwrap(),
+        format!("${} {expected}", expected.len())
+    );
+    let hoarder = "local t = {} for i = 1, 1e5 do t[i] = ('x'):rep(2000) end";
+    assert_eq!(within(hoarder), Err(scatterback_lua::Halt::TooMuchMemory));
+}
+
+#[test]
+fn what_only_a_finished_closure_iterator_or_coroutine_has_used_is_freed() {
+    let source = "
+        local function counter(name) local t = {name} return function() t[#t + 1] = '+' return table.concat(t) end end
+        local kept, unstarted = {counter('a' .. 1)}, coroutine.create(counter('b' .. 2))
+        local function run(total)
+            for i = 1, 4000 do
+                local text = ('x'):rep(30000) .. i
+                total = total + select(2, pcall(function() return #text end))
+                for _ in text:gmatch('x') do break end
+                coroutine.wrap(function(own) coroutine.yield() end)(text)
+            end
+            return total
+        end
+        local function only_running() local own = 'c' .. 3 return function() return run(0) .. own end end
+        local function by_tail_call(...) return only_running()(...) end
+        local total = by_tail_call(1, 2)
+        return total .. kept[1]() .. select(2, coroutine.resume(unstarted))";
+    let sandbox = &mut Sandbox::default();
+    let reply = run_within(sandbox, source.as_bytes(), usize::MAX, 96 << 20).0;
+    assert_eq!(reply.unwrap(), "$17 120014893c3a1+b2+");
 }
 
 #[test]

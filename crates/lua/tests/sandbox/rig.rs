@@ -23,6 +23,15 @@ impl Server for Pong {
 
 /// The reply with a space for each line's end, and the work done.
 pub fn run(sandbox: &mut Sandbox, source: &[u8], work_max: usize) -> (Result<String, Halt>, usize) {
+    run_within(sandbox, source, work_max, scatterback_lua::MEMORY_BYTES_MAX)
+}
+
+pub fn run_within(
+    sandbox: &mut Sandbox,
+    source: &[u8],
+    work_max: usize,
+    bytes_max: usize,
+) -> (Result<String, Halt>, usize) {
     let script = match Script::compile(source, work_max, Deadline::default()) {
         (Ok(script), _) => script,
         (Err(CompileError::Syntax(why)), work) => return (Ok(why), work),
@@ -34,7 +43,7 @@ pub fn run(sandbox: &mut Sandbox, source: &[u8], work_max: usize) -> (Result<Str
         args: &[b"1"],
         resp3: false,
         seed: 1,
-        bytes_max: scatterback_lua::MEMORY_BYTES_MAX,
+        bytes_max,
         work_max,
         deadline: Deadline::default(),
     };

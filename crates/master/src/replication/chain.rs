@@ -111,6 +111,11 @@ impl Chain {
         }: Config,
         now: Time,
     ) -> Chain {
+        let mut changes = Changes::new(log, timing, now);
+        if is_crowded {
+            // A crowd's start is its worst overload, and no trip is known yet.
+            changes.hedging.note_crowding(timing.silence(), now);
+        }
         Chain {
             log,
             timing,
@@ -128,7 +133,7 @@ impl Chain {
             driven: now,
             renewal_wanted: Time::NEVER,
             lease_wanted_until: Time(0),
-            changes: Changes::new(log, timing, now),
+            changes,
             unsent: VecDeque::new(),
             last_appended: Seq(0),
             last_writable: None,

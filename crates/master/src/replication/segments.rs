@@ -154,7 +154,13 @@ impl Segments {
         Digest {
             segments: in_log.map(|segment| segment.info).collect(),
             slots: log.slot_sizes(),
-            era_start: (era > 0).then(|| Seq::first_of_era(era)),
+            // (rule: positions-are-outranked)
+            era_start: match log.feed().is_on()
+                && !scatterback_probes::Mutant::FeedForgetsPositions.is_on()
+            {
+                true => Some(log.last_seq()),
+                false => (era > 0).then(|| Seq::first_of_era(era)),
+            },
             staged: Some(staged.map(|segment| segment.info.id).collect()),
             floor: Some(last_lasting.max(self.last_inheriting)),
             date_watermark: scatterback_log::dates::watermark(log).if_any(),

@@ -78,7 +78,7 @@ impl Lending {
 
 impl Lender for Clients {
     fn new_side_port(&mut self) -> Box<dyn SidePort> {
-        Box::new(Side::new(self.lending.address.clone(), &self.shared.config))
+        Box::new(Side::new(self.lending.address.clone(), &self.shared))
     }
 
     fn is_calm(&self, client: ClientId) -> bool {
@@ -161,6 +161,7 @@ fn handout(
         && matches!(session.front.stage, Stage::Fresh)
         && session.transaction.is_none()
         && session.subscribed.is_empty()
+        && !session.is_tracked
         && !session.freshness.is_witnessed();
     let resp3 = output.reply.resp3;
     let terms = match session.last_failover.filter(|_| resp3) {
@@ -169,6 +170,11 @@ fn handout(
     };
     Handout {
         input_end: input.ends().1,
-        terms: (terms.filter(|_| is_done)).map(|map_version| Terms { resp3, map_version }),
+        terms: (terms.filter(|_| is_done)).map(|map_version| Terms {
+            resp3,
+            map_version,
+            revision: shared.users.revision(),
+            user: session.login.as_ref().map(|it| it.position),
+        }),
     }
 }

@@ -1,13 +1,16 @@
 //! Joins the connections to the bus of published messages.
 
 use super::{Clients, SERVE_WORK};
-use scatterback_commands::{Access, Host};
+use crate::invalidations;
+use scatterback_commands::families::client::Inquiry;
+use scatterback_commands::{Access, Host, tracking};
 use scatterback_keyspace::outcome::Cause;
 use scatterback_keyspace::view::LOOKUP_WORK;
 use scatterback_protocol::machine::ClientId;
 use scatterback_protocol::pubsub::PubSubMessage;
 use scatterback_protocol::{Addr, Slot, Time};
 use scatterback_pubsub::{Delivered, Peers, Scope, Subscribed};
+use scatterback_spec::tracking::Mode;
 
 /// Of the subscriptions that one turn finds to have missed a message.
 const TOLD_MAX: usize = 4096;
@@ -48,7 +51,7 @@ impl Clients {
                 });
             }
         }
-        self.shared.pubsub.is_relied_on()
+        self.shared.pubsub.is_relied_on() || !self.shared.notifier.is_idle()
     }
 
     /// Releases the replies whose messages have been delivered. Returns whether there were any.
@@ -106,12 +109,65 @@ impl Clients {
         }
     }
 
+    /// Tracks the first connection, whose invalidations go to the second.
+    pub(super) fn redirect(&mut self, both: [ClientId; 2], inquiry: &Inquiry, host: &dyn Host) {
+        if let Some((asker, options)) = self
+            .connections
+            .get_mut(both[0])
+            .zip(inquiry.tracking.clone())
+        {
+            asker.session.is_tracked = true;
+            (self.shared.tracking).begin(asker.session.id, both, options, host);
+        }
+    }
+
+    /// Sends a turn's share of the invalidations that are due. Returns whether there may be more.
+    #[inline]
+    pub(super) fn call_back_copies(&mut self, host: &mut dyn Host) -> bool {
+        let mut work = 0;
+        while work < SERVE_WORK && !self.shared.tracking.is_idle() {
+            self.shared.tracking.follow_map(host);
+            let Some((cache, mut keys)) = self.shared.tracking.next_due(host.log()) else {
+                break;
+            };
+            work += LOOKUP_WORK + tracking::footprint(&keys);
+            let Some(cache) = cache else { continue };
+            let (client, target, redirect) = (cache.client, cache.target, cache.options.redirect);
+            let login = self
+                .connections
+                .get(client)
+                .and_then(|it| it.session.login.as_ref());
+            if let Some(login) =
+                login.filter(|_| cache.options.mode == Mode::Broadcast && !keys.is_empty())
+            {
+                keys = (keys.iter().filter(|it| login.rights.may_list(it)).cloned()).collect();
+                if keys.is_empty() {
+                    continue;
+                }
+            }
+            let target_id = self.connections.get(target).map(|it| it.session.id);
+            match redirect.filter(|&it| Some(it) != target_id) {
+                None => self.update(target, |it| {
+                    invalidations::tell(it, &keys, redirect.is_some())
+                }),
+                Some(_) if std::mem::replace(&mut cache.options.is_redirect_broken, true) => false,
+                Some(id) => {
+                    self.update(client, |it| invalidations::tell_of_broken_redirect(it, id))
+                }
+            };
+        }
+        work >= SERVE_WORK
+    }
+
     pub(super) fn deliver_messages(&mut self) {
         let (mut work_left, cluster) = (SERVE_WORK, self.shared.pubsub.cluster);
         while let Some(delivery) = self.shared.pubsub.next_delivery(&mut work_left, self.now) {
             self.close_missed();
             self.update(delivery.client, |connection| {
-                if delivery.is_repeat && !connection.session.is_ordered {
+                let (login, message) = (&connection.session.login, &delivery.publication);
+                let is_hidden = (login.iter())
+                    .any(|it| !it.rights.may_be_told(message.channel(), message.payload()));
+                if is_hidden || delivery.is_repeat && !connection.session.is_ordered {
                     return;
                 }
                 let is_too_late = delivery.is_too_late(&connection.session.subscribed);

@@ -6,6 +6,7 @@ use scatterback_protocol::Time;
 use scatterback_protocol::door::Socket;
 use scatterback_protocol::machine::{ClientId, ClientPort};
 use scatterback_protocol::stamp::Stamp;
+use scatterback_resp::parser::REQUEST_TOO_LARGE;
 use std::ops::RangeInclusive;
 
 #[test]
@@ -197,7 +198,7 @@ fn what_has_piled_up_behind_a_blocked_request_is_parsed_over_many_turns() {
     assert!(turns >= 10, "24 MB were parsed in {turns} turns");
     rig.serve();
     rig.save();
-    let replies = "*2 $1 q $1 a -ERR the request is too large +PONG";
+    let replies = format!("*2 $1 q $1 a -{REQUEST_TOO_LARGE} +PONG");
     assert_eq!(rig.read(1), replies);
 }
 
@@ -741,4 +742,38 @@ fn a_proxys_waiter_that_has_blocked_before_waits_on_for_a_key_of_another_type() 
         rig.ask(&format!("DEL q;{fill}"));
         assert!(rig.read(2).contains(reply), "{wait}");
     }
+}
+
+#[test]
+fn a_proxy_that_asks_is_told_of_a_block_once_what_that_shows_is_saved_and_confirmed() {
+    for wait in ["BLPOP q 0", "XREAD BLOCK 0 STREAMS q 0"] {
+        let mut rig = Rig::new();
+        rig.ask("SET q text");
+        rig.send(0, "DEL q");
+        rig.send(1, &format!("CLIENT WAITER 0 0 0 NOTICE;{wait}"));
+        rig.send(2, &format!("CLIENT WAITER 0 0 0;{wait}"));
+        rig.wait_ms(100);
+        assert_eq!(rig.read(1), "+OK", "the deletion may yet be lost");
+        rig.save();
+        assert_eq!([rig.read(1), rig.read(2)], [">1 +blocked", "+OK"]);
+        rig.wait_ms(100);
+        assert_eq!(rig.read(1), "");
+    }
+    let mut rig = Rig::new();
+    rig.wait_ms(1);
+    rig.host.confirmed_at = Some(Time(0));
+    rig.send(1, "CLIENT WAITER 0 0 0 NOTICE;BLPOP q 0");
+    rig.wait_ms(100);
+    assert_eq!(rig.read(1), "+OK", "another master may have the key");
+    rig.host.confirmed_at = None;
+    rig.serve();
+    assert_eq!(rig.read(1), ">1 +blocked");
+}
+
+#[test]
+fn a_brief_wait_costs_no_notice() {
+    let mut rig = Rig::new();
+    rig.send(1, "CLIENT WAITER 0 0 0 NOTICE;BLPOP q 0.005");
+    rig.wait_ms(100);
+    assert_eq!(rig.read(1), "+OK *-1");
 }

@@ -29,7 +29,7 @@ fn replies(rig: &mut Rig, count: usize) -> Vec<String> {
 }
 
 /// Each is what follows `JOINING`.
-fn ride(rig: &mut Rig, orders: &[impl AsRef<str>]) -> Vec<String> {
+pub fn ride(rig: &mut Rig, orders: &[impl AsRef<str>]) -> Vec<String> {
     let requests = orders
         .iter()
         .map(|it| format!("ACROSS 0 JOINING {}", it.as_ref()));

@@ -56,6 +56,9 @@ const CASES: &[(&str, &str, bool, bool)] = &[
     ("HSET h f old", "HINCRBY h f 1", true, false),
     ("HSET h f old", "HEXPIRE h 1000 NX FIELDS 1 f", true, true),
     ("HSET h e old", "HDEL h e", true, true),
+    ("HSET h e old", "HDEL h e;HDEL h d", true, true),
+    ("HSET h f old", "HSET h f new;EXPIRE h 1000;HSET h g new", true, true),
+    ("SADD m x", "SREM m x;SADD m y", true, true),
     ("HINCRBY h f 1", "HSET h f 5", true, true),
     ("DEL h", "HSET h g new", true, false),
     ("SREM m x", "SADD m x", true, true),
@@ -67,12 +70,17 @@ const CASES: &[(&str, &str, bool, bool)] = &[
     ("INCR s", "ACROSS 0 EXEC 2 INCR s 2 INCR far", false, false),
 ];
 
-/// Both can stand. That shows only while the master remembers the fields.
+/// Both can stand.
 const OTHER_FIELDS: &[(&str, &str)] = &[
     ("HSET h f old", "HSET h g new"),
     ("HINCRBY h f 1", "HINCRBY h f 1"),
     ("HEXPIRE h 1000 FIELDS 1 f", "HSETEX h EX 9 FIELDS 1 g f"),
     ("ZADD z 2 x", "ZADD z 2 y"),
+    ("HSET h f old", "EXPIRE h 1000"),
+    ("HSET h f old", "PERSIST h;HDEL h e"),
+    ("SADD m y", "SADD m x"),
+    ("SADD m y", "SREM m x"),
+    ("SADD absent x", "SADD absent y"),
     ("XADD x MAXLEN 2 * f old", "XADD x MAXLEN 2 * f new"),
     ("HSET h f old", "ACROSS 0 EXEC 4 HSET h g new 2 INCR far"),
 ];
@@ -91,7 +99,7 @@ const REMOVALS: &[(&str, &str, &str)] = &[
     ),
 ];
 
-const DOOR: u64 = 1 << 63;
+pub const DOOR: u64 = 1 << 63;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Meanwhile {
@@ -101,7 +109,7 @@ enum Meanwhile {
     Failover,
 }
 
-fn fail_over(rig: &mut Rig) {
+pub fn fail_over(rig: &mut Rig) {
     let watermark = *dates::watermark(&rig.host.log);
     rig.save();
     rig.recover();
@@ -110,7 +118,7 @@ fn fail_over(rig: &mut Rig) {
     rig.host.inherited_until = rig.clock.now;
 }
 
-fn begin(rig: &mut Rig) -> Stamp {
+pub fn begin(rig: &mut Rig) -> Stamp {
     rig.wait_ms(1000);
     rig.ask(START);
     rig.wait_ms(1);
@@ -119,7 +127,7 @@ fn begin(rig: &mut Rig) -> Stamp {
     stamp
 }
 
-fn words_of(command: &str) -> Vec<Vec<u8>> {
+pub fn words_of(command: &str) -> Vec<Vec<u8>> {
     command.split(' ').map(Vec::from).collect()
 }
 
@@ -129,7 +137,7 @@ fn forward_words(rig: &mut Rig, stamp: Stamp, words: Vec<Vec<u8>>) -> String {
     forward_as_sent(rig, Stamp { sent, ..stamp }, words)
 }
 
-fn forward_as_sent(rig: &mut Rig, stamp: Stamp, words: Vec<Vec<u8>>) -> String {
+pub fn forward_as_sent(rig: &mut Rig, stamp: Stamp, words: Vec<Vec<u8>>) -> String {
     let mut sent_ms = START_MS.to_string().into_bytes();
     stamp.encode(|bytes| sent_ms.extend(bytes));
     let prefix = words_of(&format!("ONCE proxy-{} 1 0", rig.host.log.last_seq().0));
@@ -196,10 +204,7 @@ fn is_late(form: Vec<Vec<u8>>, newer: &str, meanwhile: Meanwhile) -> bool {
 }
 
 fn check_table(meanwhile: Meanwhile) {
-    let has_failed = meanwhile == Meanwhile::Failover;
-    let fields = OTHER_FIELDS
-        .iter()
-        .map(|it| (it.0, it.1, has_failed, false));
+    let fields = OTHER_FIELDS.iter().map(|it| (it.0, it.1, false, false));
     for (older, newer, after, before) in CASES.iter().copied().chain(fields) {
         let expected = if meanwhile == Meanwhile::NoTime {
             before
@@ -272,7 +277,8 @@ fn a_new_master_finds_the_same_in_the_log() {
         NoOpLeavesNoDate,
         DropEarlierDates,
         FlushLeavesNoDate,
-        ForgottenFieldsRun,
+        FieldsHaveNoDates,
+        ListForgetsEarlierFields,
     ];
     catching(&mutants, |_| check_table(Meanwhile::Failover));
 }
@@ -282,17 +288,18 @@ fn a_member_that_a_later_write_has_found_and_removed_does_not_come_back() {
     for &(same, other, newer) in REMOVALS {
         for (older, expected) in [(same, true), (other, false)] {
             for form in forms_of(older) {
-                assert_eq!(
-                    is_late(form, newer, Meanwhile::Time),
-                    expected,
-                    "{older}, for {newer}"
-                );
+                for meanwhile in [Meanwhile::Time, Meanwhile::Failover] {
+                    let found = is_late(form.clone(), newer, meanwhile);
+                    assert_eq!(found, expected, "{older}, for {newer}");
+                }
             }
         }
     }
     let many = String::from_iter((0..200).map(|it| format!(" 0 {it}")));
     let newer = format!("ZADD z{many};ZREMRANGEBYSCORE z 0 2");
-    assert!(is_late(words_of("ZADD z 1 x"), &newer, Meanwhile::Time));
+    for meanwhile in [Meanwhile::Time, Meanwhile::Failover] {
+        assert!(is_late(words_of("ZADD z 1 x"), &newer, meanwhile));
+    }
 }
 
 #[test]
@@ -520,7 +527,7 @@ fn during_a_replay_only_a_write_from_before_the_failover_waits_for_its_keys_date
     });
 }
 
-fn sweep(rig: &mut Rig) {
+pub fn sweep(rig: &mut Rig) {
     rig.serve();
     for step in 0..20 {
         rig.save();
@@ -623,7 +630,7 @@ fn the_watermark_speaks_for_traces_that_have_gone_or_were_too_many() {
 fn full_memory_refuses_no_write_for_its_dates() {
     let rig = &mut Rig::at_level(FeatureLevel::RELEASE_0_5);
     rig.ask("SET undated 1");
-    let key = |rig: &Rig, key: &[u8]| rig.host.log.get(Slot::of(key), key).unwrap().dates;
+    let key = |rig: &Rig, key: &[u8]| rig.host.log.get(Slot::of(key), key).unwrap().dates.key;
     assert_eq!(key(rig, b"undated"), Dates::NONE);
     rig.host.map.as_mut().unwrap().feature_level = FeatureLevel::RELEASE_0_6;
     begin(rig);

@@ -183,7 +183,13 @@ fn an_expiry_is_shown_only_once_it_is_saved_and_a_slower_clock_does_not_undo_it(
         for key in ["small", "large"] {
             rig.send(0, &format!("HGET {key} f1"));
             assert_eq!(rig.read(0), "");
-            assert!(rig.save() < 100);
+            // The entry's list of recent writes comes on top.
+            let appended = rig.save();
+            let entry = rig.host.log.get(
+                scatterback_protocol::Slot::of(key.as_bytes()),
+                key.as_bytes(),
+            );
+            assert!(appended < 100 + entry.unwrap().dates.fields.len() + 3);
             assert_eq!(rig.read(0), "$-1");
         }
         rig.recover();

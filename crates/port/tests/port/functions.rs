@@ -2,7 +2,8 @@
 
 use crate::expensive::processor_time;
 use crate::rig::{Rig, START_MS, encode};
-use scatterback_protocol::functions::{FUNCTIONS_BYTES_MAX, Function, Functions, Library, Receipt};
+use scatterback_protocol::definitions::{Definitions, Receipt};
+use scatterback_protocol::functions::{FUNCTIONS_BYTES_MAX, Function, Library};
 use scatterback_protocol::map::MapChange;
 use std::time::Duration;
 
@@ -22,13 +23,13 @@ fn with_function(body: &str) -> Rig {
         code: code_of(body).into(),
         functions: vec![function],
     };
-    let functions = Functions {
+    let functions = Definitions {
         revision: 1,
         libraries: vec![library],
-        ..Functions::default()
+        ..Definitions::default()
     };
     let mut rig = Rig::new();
-    (rig.host.map.as_mut().unwrap()).apply(MapChange::Functions(functions));
+    (rig.host.map.as_mut().unwrap()).apply(MapChange::Definitions(functions));
     rig
 }
 
@@ -111,8 +112,12 @@ fn our_own_clients_are_told_to_send_a_call_without_keys_across_slots() {
 fn an_attempt_whose_receipt_may_have_been_dropped_is_in_doubt() {
     let mut rig = Rig::new();
     for id in 1..=2000 {
-        let receipt = Receipt { id, error: None };
-        (rig.host.map.as_mut().unwrap()).apply(MapChange::FunctionsKept(receipt));
+        let receipt = Receipt {
+            id,
+            error: None,
+            count: None,
+        };
+        (rig.host.map.as_mut().unwrap()).apply(MapChange::DefinitionsKept(receipt));
     }
     assert!((rig.ask("FUNCTION ATREVISION 0 ID 1 FLUSH")).starts_with("-INDOUBT"));
     assert_eq!(

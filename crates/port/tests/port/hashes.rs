@@ -72,7 +72,8 @@ fn a_small_hash_is_as_lean_as_a_string() {
         rig.send(0, command);
         rig.save()
     });
-    assert_eq!(hash, string + 1 + 2 * 2);
+    // Its type, two lengths for each field, and the list of its last write's fields.
+    assert_eq!(hash, string + 1 + 2 * 2 + (4 + 2 * 4));
 }
 
 #[test]

@@ -10,7 +10,7 @@ use scatterback_protocol::stamp::Stamp;
 use std::time::Duration;
 
 /// It takes some 20 steps.
-const SPIN: &str = "for i = 1, 2e6 do end";
+pub const SPIN: &str = "for i = 1, 2e6 do end";
 const JOB_BYTES: usize = 256 << 20;
 
 pub fn rig() -> Rig {
@@ -298,7 +298,7 @@ fn a_reply_that_is_too_long_for_a_receipt_is_kept_in_parts_until_it_is_acknowled
         finish_jobs(rig);
         rig.read(0)
     };
-    assert!(ask(rig, "0", 17 << 20).ends_with("no effect"));
+    assert!(ask(rig, "0", 193 << 20).ends_with("no effect"));
     let expected = format!("$3000001 1{}", "x".repeat(3_000_000));
     for _ in 0..2 {
         assert!(ask(rig, "0", 3_000_000) == expected);
@@ -383,21 +383,33 @@ fn a_job_that_is_killed_or_beyond_a_limit_says_so_and_has_no_effect() {
 fn a_small_request_cannot_make_a_job_allocate_beyond_its_limit() {
     let (rig, long) = (&mut rig(), "a".repeat(30_000));
     rig.ask(&format!("SET {{t}}long {long}; HSET {{t}}h {long} v"));
-    for request in [
-        "LCS {t}long {t}long",
-        "HRANDFIELD {t}h -1000000000000",
-        "HRANDFIELD {t}h -100000",
+    for (request, limit) in [
+        ("LCS {t}long {t}long", "too much memory"),
+        ("HRANDFIELD {t}h -1000000000000", "too much memory"),
+        ("HRANDFIELD {t}h -100000", "the reply may have"),
     ] {
         rig.send(1, request);
         finish_jobs(rig);
-        assert!(rig.read(1).contains("too much memory"), "{request}");
+        assert!(rig.read(1).contains(limit), "{request}");
     }
 }
 
 #[test]
 fn a_crowd_of_jobs_keeps_within_the_memory_and_all_get_through() {
-    let rig = &mut rig();
-    let script = "local s = string.rep('x', 1e5) for i = 1, 400 do redis.call('EXISTS', '{t}' .. ARGV[1], '{t}' .. s .. ARGV[1]) end return 1";
+    let script = "local s = string.rep('x', 1e5) for i = 1, 400 do redis.call('SET', '{t}' .. ARGV[1] .. ':' .. i, s) end \
+        for i = 1, 400 do redis.call('DEL', '{t}' .. ARGV[1] .. ':' .. i) end return 1";
+    assert!(run_crowd(script).clients.stats().job_counts.repeated > 0);
+}
+
+#[test]
+fn so_does_a_crowd_that_only_looks_for_long_keys() {
+    run_crowd(
+        "local s = string.rep('x', 1e5) for i = 1, 400 do redis.call('EXISTS', '{t}' .. ARGV[1], '{t}' .. s .. ARGV[1]) end return 1",
+    );
+}
+
+fn run_crowd(script: &str) -> Rig {
+    let mut rig = rig();
     for client in 4..24 {
         rig.clients.open(ClientId(client));
         rig.send_bytes(
@@ -407,10 +419,11 @@ fn a_crowd_of_jobs_keeps_within_the_memory_and_all_get_through() {
     }
     while rig.clients.stats().jobs > 0 {
         rig.wait_ms(1);
+        rig.save();
         assert!(rig.clients.stats().job_bytes <= JOB_BYTES);
     }
-    assert!(rig.clients.stats().job_counts.repeated > 0);
     (4..24).for_each(|client| assert_eq!(rig.read(client), ":1"));
+    rig
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Expected failures. Each sets the scene of a known issue, and ends by asserting the right behaviour.
 
 use crate::holding::{refuse_a_loader, restore};
-use crate::rig::{Rig, START_MS, encode};
+use crate::rig::{Rig, encode};
 
 #[test]
 #[should_panic(expected = "the healthy key has waited for over a second")]
@@ -46,34 +46,6 @@ fn known_bug_a_loader_that_never_pauses_is_refused_long_after_one_tryagain() {
         replies.contains(':')
     });
     assert!(is_served, "the loader is still refused");
-}
-
-/// The proxy wraps every write in `ONCE`.
-#[test]
-#[should_panic(expected = "the write is refused for its reply")]
-fn known_bug_a_write_whose_reply_has_over_16_mib_is_refused_within_once() {
-    let mut rig = Rig::new();
-    for (wrapper, failure) in [
-        (String::new(), "the plain write is refused"),
-        (
-            format!("ONCE me 1 0 {START_MS} "),
-            "the write is refused for its reply",
-        ),
-    ] {
-        assert_eq!(rig.ask_patiently("SETRANGE k 16999999 v"), ":17000000");
-        let reply = rig.ask_patiently(&format!("{wrapper}GETDEL k"));
-        assert!(reply.starts_with("$17000000"), "{failure}: {reply:.100}");
-    }
-}
-
-#[test]
-#[should_panic(expected = "the error names no limit")]
-fn known_bug_the_refusal_of_a_request_with_too_many_arguments_names_no_limit() {
-    let mut rig = Rig::new();
-    rig.send_bytes(0, &encode(&vec!["EXISTS"; 140_000]));
-    let reply = rig.read(0);
-    assert!(reply.starts_with("-ERR") && reply.contains("too large"));
-    assert!(reply.contains("131"), "the error names no limit");
 }
 
 /// The branch that tells them apart would exceed a value of the log.

@@ -221,28 +221,6 @@ fn a_node_tells_a_proxy_of_the_last_release_that_all_can_withhold_messages() {
 }
 
 #[test]
-fn only_subscriptions_that_are_meant_for_keyspace_events_are_refused() {
-    for (request, is_refused) in [
-        ("SUBSCRIBE news __keyevent@0__:expired", true),
-        ("SUBSCRIBE __keyspace@0__:key", true),
-        ("PSUBSCRIBE __keyspace@*__:user:*", true),
-        ("PSUBSCRIBE __key*__:*", true),
-        ("PSUBSCRIBE __keyevent*", true),
-        ("PSUBSCRIBE *", false),
-        ("PSUBSCRIBE __*", false),
-        ("PSUBSCRIBE __keyboard*", false),
-        ("PSUBSCRIBE __key", false),
-        ("SUBSCRIBE __key*", false),
-    ] {
-        let mut rig = Rig::new();
-        let replies = rig.ask(&format!("{request};PING"));
-        let is_told = replies.starts_with("-ERR keyspace notifications");
-        assert_eq!(is_told, is_refused, "{request}: {replies}");
-        assert_eq!(replies.ends_with("+PONG"), is_refused, "{replies}");
-    }
-}
-
-#[test]
 fn a_transaction_can_withhold_its_earlier_messages_but_a_script_cannot() {
     let mut rig = Rig::new();
     rig.send(1, "SUBSCRIBE news");

@@ -179,7 +179,7 @@ fn so_is_a_nameless_client_that_greets_as_go_redis_does() {
 #[test]
 fn nor_does_it_after_a_watch_of_two_slots_or_of_too_much() {
     let long = "k".repeat(80_000_000);
-    let many = [vec!["WATCH"], vec!["k"; 200_000]].concat();
+    let many = [vec!["WATCH"], vec!["k"; 2_200_000]].concat();
     for (request, outcome) in [
         (encode(&["WATCH", "k", "other"]), FAILED),
         (encode(&["watch", "k", &long]), FAILED),

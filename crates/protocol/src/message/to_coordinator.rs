@@ -3,9 +3,9 @@
 use super::{CopyReport, SlotLoad};
 use crate::admin::AdminRequest;
 use crate::clocks::{ClockReading, Postmark};
+use crate::definitions::Definitions;
 use crate::exit::{ExitSecret, Watch};
 use crate::fence::InquiryId;
-use crate::functions::Functions;
 use crate::health::Health;
 use crate::map::Profile;
 use crate::segment::{DurableMark, Inventory, ReadOnly, SegmentInfo};
@@ -84,6 +84,9 @@ pub enum ToCoordinator {
         /// From feature level 10 on.
         #[n(9)]
         standing: Option<Box<Standing>>,
+        /// About once a second while there are any, from feature level 12 on.
+        #[n(12)]
+        culprits: Option<Box<crate::culprits::Culprits>>,
     },
     /// The master has begun a new head. It needs feature level 10.
     #[n(160)]
@@ -163,7 +166,7 @@ pub enum ToCoordinator {
     Admin(#[n(0)] AdminRequest),
     /// Proposes their next revision.
     #[n(70)]
-    Functions(#[n(0)] Box<Functions>),
+    Definitions(#[n(0)] Box<Definitions>),
     /// The node wants to stop, and its slots to be moved first.
     #[n(15)]
     Leave {

@@ -35,7 +35,7 @@ pub enum PulseMessage {
     /// From a node to every coordinator.
     #[n(1)]
     Missed(#[n(0)] Missed),
-    /// From a coordinator to the pulse of a node that is missed.
+    /// From a coordinator to the pulse of a node that is missed, or of a crowded one that is slow to answer.
     #[n(2)]
     Check(#[n(0)] LogId),
     /// The answer, if that is the node's log.

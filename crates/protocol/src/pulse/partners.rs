@@ -38,6 +38,15 @@ impl PulseOrder {
         }
     }
 
+    /// It has no partners, and only answers checks.
+    pub fn for_crowded_node(cluster: ClusterId, log: crate::LogId) -> PulseOrder {
+        PulseOrder {
+            cluster,
+            log: Some(log),
+            ..PulseOrder::default()
+        }
+    }
+
     /// `leader` is the coordinator that this one stands by for.
     pub fn for_coordinator(cluster: ClusterId, leader: Option<Addr>) -> PulseOrder {
         PulseOrder {

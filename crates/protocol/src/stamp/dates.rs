@@ -57,8 +57,9 @@ fn byte_of(writer: u64) -> u8 {
 
 impl Date {
     pub const NONE: Date = Date::of_word(0);
-    /// They last for 570 years.
     pub const BITS: u32 = 62;
+    /// That is 560 years. The highest six bits are never all set, which in an entry means something else.
+    const US_MAX: u64 = (63 << (Date::BITS - 14)) - 1;
     /// That is 17 minutes.
     pub const LAG_BITS: u32 = 30;
 
@@ -76,7 +77,7 @@ impl Date {
     #[inline]
     pub fn sent_by(self, time: Time) -> Date {
         let reach_us = earlier(time, CLOCK_ERROR).0.div_ceil(1000);
-        Date::between(self.us(), reach_us, self.door())
+        Date::between(self.us(), reach_us.max(self.reach_us()), self.door())
     }
 
     /// It takes less room, and counts as later against its own door too.
@@ -123,18 +124,19 @@ impl Date {
     fn between(us: u64, reach_us: u64, door: u8) -> Date {
         let us = us.max(reach_us.saturating_sub((1 << Date::LAG_BITS) - 1));
         Date {
-            word: us.clamp(1, (1 << (Date::BITS - 8)) - 1) << 8 | u64::from(door),
+            word: us.clamp(1, Date::US_MAX) << 8 | u64::from(door),
             lag_us: reach_us.saturating_sub(us) as u32,
         }
     }
 
     #[inline]
-    fn us(self) -> u64 {
+    pub fn us(self) -> u64 {
         self.word >> 8
     }
 
+    /// With its lag.
     #[inline]
-    fn reach_us(self) -> u64 {
+    pub fn reach_us(self) -> u64 {
         self.us() + u64::from(self.lag_us)
     }
 

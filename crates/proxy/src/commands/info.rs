@@ -59,7 +59,7 @@ pub async fn info(proxy: &Proxy, origin: Origin, args: Args<'_>) -> Vec<u8> {
 
 fn own_sections(proxy: &Proxy) -> Vec<Section> {
     let stats = proxy.stats();
-    let counters = &stats.counters;
+    let (counters, uptime_s) = (&stats.counters, proxy.common.started_at.elapsed().as_secs());
     let line = |name: &str, value: &dyn ToString| (name.to_owned(), value.to_string());
     let server = vec![
         line("redis_version", &REDIS_VERSION),
@@ -67,11 +67,12 @@ fn own_sections(proxy: &Proxy) -> Vec<Section> {
         line("server_name", &"scatterback"),
         line("scatterback_version", &Build::own().version()),
         line("scatterback_commit", &Build::own().commit()),
+        line("os", &std::env::consts::OS),
+        line("arch_bits", &usize::BITS),
         line("process_id", &std::process::id()),
-        line(
-            "uptime_in_seconds",
-            &proxy.common.started_at.elapsed().as_secs(),
-        ),
+        line("run_id", &format!("{:040x}", proxy.common.id)),
+        line("uptime_in_seconds", &uptime_s),
+        line("uptime_in_days", &(uptime_s / 86_400)),
     ];
     let clients = vec![
         line("connected_clients", &stats.clients),
@@ -144,15 +145,21 @@ fn add_up<'a>(texts: impl Iterator<Item = &'a str>) -> Vec<Section> {
         let Some((_, sums)) = sections.iter_mut().find(|(it, _)| Some(*it) == title) else {
             continue;
         };
-        // A size that is rounded for people cannot be added up.
-        let lines = lines.filter_map(|line| line.split_once(':'));
-        for (name, value) in lines.filter(|(name, _)| !name.ends_with("_human")) {
+        for (name, value) in lines.filter_map(|line| line.split_once(':')) {
             match sums
                 .iter_mut()
                 .find(|(it, _): &&mut (String, String)| it == name)
             {
                 Some((_, sum)) => *sum = add(sum, value),
                 None => sums.push((name.to_owned(), value.to_owned())),
+            }
+        }
+    }
+    // A size that is rounded for people cannot be added up. It follows the exact one.
+    for (_, lines) in &mut sections {
+        for at in (1..lines.len()).rev() {
+            if let (true, Ok(bytes)) = (lines[at].0.ends_with("_human"), lines[at - 1].1.parse()) {
+                lines[at].1 = bytesize::ByteSize(bytes).display().iec_short().to_string();
             }
         }
     }

@@ -207,6 +207,10 @@ impl Plan {
         self.behind = self.has_script.then_some(place);
     }
 
+    pub fn count(&self) -> usize {
+        self.commands.len()
+    }
+
     pub fn bytes(&self) -> usize {
         self.bytes
     }

@@ -25,7 +25,6 @@ use scatterback_resp::glob;
 use scatterback_resp::slot::Slot;
 use scatterback_resp::words::{Args, Keyword};
 use scatterback_spec::{CHANNEL_BYTES_MAX, NAME_TOO_LONG};
-use scatterback_spec::{NO_KEYSPACE_EVENTS, asks_for_keyspace_events};
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::{Rc, Weak};
@@ -456,6 +455,14 @@ impl Subscriptions {
         }
     }
 
+    /// Tells the client how many channels, patterns and sharded channels it has.
+    pub fn show_counts(&self) {
+        let from_patterns = self.topics.range((Family::Pattern, Vec::new())..);
+        let patterns = (from_patterns.take_while(|it| it.0.0 == Family::Pattern)).count();
+        let channels = self.topics.len() - patterns - self.shard_count;
+        (self.client.subscriptions).set([channels, patterns, self.shard_count]);
+    }
+
     pub fn is_empty(&self) -> bool {
         self.topics.is_empty()
     }
@@ -469,9 +476,6 @@ impl Subscriptions {
         family: Family,
         names: Args<'_>,
     ) -> Result<(), Error> {
-        if family != Family::Shard && asks_for_keyspace_events(names, family == Family::Pattern) {
-            return Err(replies::mistake(NO_KEYSPACE_EVENTS));
-        }
         if names.iter().any(|it| it.len() > CHANNEL_BYTES_MAX) {
             return Err(replies::mistake(NAME_TOO_LONG));
         }

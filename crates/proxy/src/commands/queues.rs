@@ -381,6 +381,7 @@ pub async fn block_across(
             tokio::select! {
                 biased;
                 () = client.ending.wait() => return Ok(Break(None)),
+                () = client.unblocking.wait() => return Ok(Break(None)),
                 () = sleep_until(end) => {
                     return Ok(Break(Some(replies::build(origin.caller.resp3, |it| it.null_array()))));
                 }

@@ -37,7 +37,11 @@ pub async fn slowlog(cluster: &Cluster, origin: Origin, args: Args<'_>) -> Resul
     }
 }
 
-async fn ask_all(cluster: &Cluster, origin: Origin, args: Args<'_>) -> Result<Vec<Vec<u8>>, Error> {
+pub async fn ask_all(
+    cluster: &Cluster,
+    origin: Origin,
+    args: Args<'_>,
+) -> Result<Vec<Vec<u8>>, Error> {
     let replies = whole::ask_all(cluster, origin, args, NODE_TIMEOUT).await;
     if replies.is_empty() {
         return Err(Error::NoEffect("no node has answered".into()));

@@ -5,16 +5,16 @@
 
 use crate::clients::{Charge, Client};
 use crate::cluster::{Cluster, Lane};
-use crate::fence;
 use crate::map::{Node, after};
 use crate::replies::{self, OK, mistake, unexpected, unless_error};
 use crate::request::{Attempts, Kind, Origin, Request};
+use crate::{blame, fence};
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use scatterback_client::{Command, Error};
 use scatterback_resp::frames;
 use scatterback_resp::slot::{Slot, SlotRange};
-use scatterback_resp::words::Args;
+use scatterback_resp::words::{Args, Keyword, parse_integer};
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
@@ -111,6 +111,21 @@ pub async fn random_key(cluster: &Cluster, origin: Origin) -> Result<Vec<u8>, Er
         }
     }
     Ok(replies::build(origin.caller.resp3, |reply| reply.null()))
+}
+
+/// Only the questions about slots. Libraries ask the others to learn whether they must use their cluster mode.
+pub async fn cluster(cluster: &Cluster, origin: Origin, args: Args<'_>) -> Result<Vec<u8>, Error> {
+    match (Keyword::new(args[1]).as_str(), &args[2..]) {
+        ("keyslot", [key]) => Ok(replies::integer(Slot::of(key).index() as i64)),
+        ("countkeysinslot" | "getkeysinslot", [slot, ..]) => {
+            // Any node says what is wrong with a slot.
+            let slot = parse_integer(slot).and_then(|it| u16::try_from(it).ok()?.try_into().ok());
+            let command = Command::from_words(args);
+            let request = Request::new(slot.unwrap_or_default(), Kind::Question, &command);
+            request.run(cluster, origin).await
+        }
+        _ => Err(mistake("ERR This instance has cluster support disabled")),
+    }
 }
 
 /// Sends a command once to every live node. Those that do not answer in time are left out.
@@ -266,7 +281,10 @@ async fn in_first_range(
         let reply = attempts.in_time(request.send(&link, None)).await;
         let reply = reply.inspect_err(|error| attempts.note_loss(error, node));
         match reply.map_err(|error| Kind::Question.weigh(error)) {
-            Ok(reply) => return Ok((unless_error(reply)?, node, last)),
+            Ok(reply) => {
+                blame::if_slow(cluster, &link, origin, &request);
+                return Ok((unless_error(reply)?, node, last));
+            }
             Err(error) => attempts.pause_after(error, node).await?,
         }
     }

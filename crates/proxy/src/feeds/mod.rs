@@ -6,6 +6,9 @@
 //! When one is lost or its node is stopping, the topic *joins* another. That one's messages are held until the old
 //! feed's node has caught up with all that was published before. Only a topic that loses its last sound feed lapses,
 //! and has its clients closed. Below feature level 9 a topic has one feed, at the owner of its slot.
+//!
+//! The topics of keyspace notifications have one too, and all the same one, since only a single feed keeps the order of
+//! a key's events across topics. A second would gain little: any node's crash closes their clients.
 
 mod heard;
 mod tending;
@@ -17,6 +20,7 @@ use scatterback_client::routing::SILENCE_MAX;
 use scatterback_client::{Command, Error};
 use scatterback_protocol::{FeatureLevel, Time};
 use scatterback_resp::frames;
+use scatterback_spec::events::Interest;
 use scatterback_spec::messages::{Scope, Stamp};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -72,6 +76,8 @@ pub struct Feeds<U> {
     /// The nodes that have said that they are stopping.
     leaving: BTreeSet<Node>,
     ping_at: Time,
+    /// Where each user's topics of keyspace notifications are, while that feed is open.
+    for_events: BTreeMap<U, FeedId>,
     /// The topics that have lately lapsed, and what those had heard that are gone since.
     lapsed: BTreeMap<Key<U>, (Time, Option<Heard>)>,
 }
@@ -109,6 +115,7 @@ impl<U: Copy + Ord> Default for Feeds<U> {
             failures: BTreeMap::new(),
             leaving: BTreeSet::new(),
             ping_at: Time(0),
+            for_events: BTreeMap::new(),
             lapsed: BTreeMap::new(),
         }
     }
@@ -117,6 +124,10 @@ impl<U: Copy + Ord> Default for Feeds<U> {
 /// Whether nodes take shares of subscriptions, and count them.
 pub fn has_shares(map: &Map) -> bool {
     map.level >= FeatureLevel::RELEASE_0_6.0
+}
+
+fn is_for_events<U>((scope, name, _): &Key<U>) -> bool {
+    *scope != Scope::Shard && Interest::of(name, *scope == Scope::Pattern) == Interest::Only
 }
 
 impl<U: Copy + Ord> Feeds<U> {
@@ -306,7 +317,13 @@ impl<U: Copy + Ord> Feeds<U> {
         let (scope, verb) = match kind {
             b"leaving" => {
                 self.leaving.insert(feed.node);
-                self.changed.extend(self.topics_of(id));
+                self.for_events.retain(|_, it| *it != id);
+                for key in self.topics_of(id) {
+                    if is_for_events(&key) {
+                        self.drop_source(&key, id, None, now, outside);
+                    }
+                    self.changed.insert(key);
+                }
                 return None;
             }
             b"message" | b"missed" | b"doubted" => (Scope::Channel, kind),

@@ -1,7 +1,9 @@
 //! Keeps each topic at its nodes, and tells those what they need to know.
 
 use super::topic::{Source, Stage};
-use super::{Feed, FeedId, Feeds, Key, News, Outside, Question, RETRY_PAUSE, has_shares};
+use super::{
+    Feed, FeedId, Feeds, Key, News, Outside, Question, RETRY_PAUSE, has_shares, is_for_events,
+};
 use crate::map::Node;
 use scatterback_client::Command;
 use scatterback_client::routing::SILENCE_MAX;
@@ -82,8 +84,12 @@ impl<U: Copy + Ord> Feeds<U> {
         (gone.iter()).for_each(|it| self.release(key, it.feed, outside));
     }
 
+    fn needs_two(&self, key: &Key<U>) -> bool {
+        has_shares(&self.map) && !is_for_events(key) && !Mutant::OneFeed.is_on()
+    }
+
     fn recruit(&mut self, key: &Key<U>, now: Time, outside: &mut impl Outside<U>) {
-        let wanted = 1 + usize::from(has_shares(&self.map) && !Mutant::OneFeed.is_on());
+        let wanted = 1 + usize::from(self.needs_two(key));
         loop {
             let topic = &self.topics[key];
             let feeds = topic.sources.iter().map(|it| &self.feeds[&it.feed]);
@@ -113,6 +119,9 @@ impl<U: Copy + Ord> Feeds<U> {
                 }
             });
             feed.sources += 1;
+            if is_for_events(key) {
+                self.for_events.insert(key.2, id);
+            }
             let topic = self.topics.get_mut(key).expect("it is being tended");
             topic.sources.push(Source {
                 number: self.numbers,
@@ -129,7 +138,18 @@ impl<U: Copy + Ord> Feeds<U> {
     /// The owner of its slot is best, since most messages are published there. Otherwise all topics of one node take
     /// the same second one, so that few nodes have to catch up when either is lost.
     fn choose(&self, key: &Key<U>, other: Option<Node>, now: Time) -> Option<Node> {
-        let owner = self.map.owner(Slot::of(&key.1));
+        let mut owner = self.map.owner(Slot::of(&key.1));
+        if is_for_events(key) && has_shares(&self.map) {
+            let common = self
+                .for_events
+                .get(&key.2)
+                .and_then(|it| self.feeds.get(it));
+            if let Some(feed) = common.filter(|_| !Mutant::EventsTakeAnyFeed.is_on()) {
+                return Some(feed.node);
+            }
+            // Most proxies want the same channel, and each gets all its events.
+            owner = self.map.owner(Slot::of(&self.topics[key].id.to_le_bytes()));
+        }
         let has_failed =
             |node, within| (self.failures.get(&node)).is_some_and(|&at| now < at + within);
         let may_take = |node| {
@@ -170,12 +190,7 @@ impl<U: Copy + Ord> Feeds<U> {
         }
         let is_enough = match &topic.sources[..] {
             [] => false,
-            [_] if !has_shares(&self.map)
-                || now < topic.refused_until
-                || Mutant::OneFeed.is_on() =>
-            {
-                true
-            }
+            [_] if !self.needs_two(key) || now < topic.refused_until => true,
             [only] => (self.choose(key, Some(self.feeds[&only.feed].node), now)).is_none(),
             _ => true,
         };

@@ -247,7 +247,7 @@ impl Batch {
         Ok(Next::Answered)
     }
 
-    fn request(&self) -> Request<'_> {
+    pub fn request(&self) -> Request<'_> {
         let body = match (self.probe.as_deref(), &self.commands[..]) {
             (Some(command), _) | (None, [command]) => Body::Command(command),
             (None, commands) => Body::Transaction(commands),

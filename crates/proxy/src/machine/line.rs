@@ -2,7 +2,7 @@
 
 use super::batch::{Batch, Single};
 use super::order::Claim;
-use super::{Ask, Host, Lane, Node, Outcome, Routes, lacks_script, unless_refused};
+use super::{Ask, Host, Kind, Lane, Node, Outcome, Request, Routes, lacks_script, unless_refused};
 use foldhash::HashMap;
 use scatterback_client::Error;
 use scatterback_resp::slot::Slot;
@@ -79,6 +79,8 @@ impl<H: Host> Line<H> {
         }
         match outcome.and_then(unless_refused) {
             Ok(reply) if reads.to_repeat.is_empty() && !lacks_script(reply) => {
+                let request = Request::new(slot, Kind::Read, &read.command);
+                host.note_reply(&reads.link, read.origin, &request);
                 host.answer_read(read.ask.place, reply, &reads.link, reads.lane)
             }
             other => {

@@ -160,6 +160,9 @@ pub trait Host: 'static {
         self.answer(place, Ok(reply));
     }
 
+    /// A node has just answered this request, and its client has yet to be.
+    fn note_reply(&self, _: &Self::Link, _: Origin, _: &Request) {}
+
     fn kind_of_reads(&self) -> Kind {
         Kind::Read
     }

@@ -790,12 +790,12 @@ impl<H: Host> Pipeline<H> {
             Turn::Batch(batch, wait) if wait.number == number => {
                 let (node, link) = wait.target.as_ref().expect("an attempt has a target");
                 let outcome = batch.reply_in(outcome);
-                if let Err(failure) = &outcome {
-                    (batch.course.stamping).note_failure(
-                        failure,
-                        link.clock(),
-                        self.host.routes().time(),
-                    );
+                let (host, course) = (&self.host, &batch.course);
+                match &outcome {
+                    Ok(_) => host.note_reply(link, course.origin, &batch.request()),
+                    Err(it) => {
+                        (course.stamping).note_failure(it, link.clock(), host.routes().time())
+                    }
                 }
                 let next = batch.take(&self.host, *node, outcome);
                 self.go_on(line, next);

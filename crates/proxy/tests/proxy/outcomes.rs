@@ -1,6 +1,7 @@
 //! What the proxy makes of each kind of answer, against one scripted node that owns every slot.
 
 use crate::rig::{Connection, Instant, Request, sleep, stay_silent};
+use scatterback_resp::parser::REQUEST_TOO_LARGE;
 use std::io::Write;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -266,13 +267,13 @@ fn a_watch_that_is_too_large_fails_the_transaction() {
     let rig = Rig::in_turn(&["+OK"]);
     let mut line = rig.connect();
     let watch = format!(
-        "*200001\r\n$5\r\nWATCH\r\n{}",
-        "$1\r\na\r\n".repeat(200_000)
+        "*2200001\r\n$5\r\nWATCH\r\n{}",
+        "$1\r\na\r\n".repeat(2_200_000)
     );
     line.0.write_all(watch.as_bytes()).unwrap();
     assert_eq!(
         line.ask("MULTI;INCR a;EXEC", 4),
-        "-ERR the request is too large +OK +QUEUED *-1"
+        format!("-{REQUEST_TOO_LARGE} +OK +QUEUED *-1")
     );
 }
 

@@ -6,7 +6,7 @@
 //! made, which shows whether the slot has any of someone else's.
 
 use super::deadlines;
-use super::store::{Script, Store, own_key};
+use super::store::{Kind, Script, Store, own_key};
 use crate::snapshots::loader::is_too_much;
 use anyhow::{Context, bail};
 use scatterback_client::{Command, Error, Reply, Slot};
@@ -46,7 +46,13 @@ pub struct Step {
     pub position: String,
 }
 
-/// A process's random name, and the number of one of its batches. Its claim has 0.
+/// The target has lost writes that it had confirmed, as Valkey may in a failover or a restart. A new writer can go on
+/// from the positions that are left.
+#[derive(Debug, thiserror::Error)]
+#[error("slot {0} of the copy has gone back, or has been emptied or promoted by someone else")]
+pub struct WentBack(pub Slot);
+
+/// A process's name, which is higher for a later one, and the number of one of its batches. Its claim has 0.
 #[derive(Clone, Copy)]
 pub struct Stamp(pub u64, pub u64);
 
@@ -85,16 +91,18 @@ impl Saved {
     }
 
     pub fn is_by(&self, process: u64) -> bool {
-        self.stamp.starts_with(&format!("{process:x}."))
+        self.process() == Some(process)
+    }
+
+    fn process(&self) -> Option<u64> {
+        u64::from_str_radix(self.stamp.split_once('.')?.0, 16).ok()
     }
 
     pub fn ensure_stamp(&self, expected: Stamp, slot: Slot) -> anyhow::Result<()> {
         match &*self.stamp {
             found if found == expected.to_string() => Ok(()),
             REFUSED => bail!("the target has refused {}", self.position.escape_debug()),
-            found if found.is_empty() || self.is_by(expected.0) => {
-                bail!("slot {slot} of the copy has been emptied or promoted by someone else")
-            }
+            _ if self.process() <= Some(expected.0) => bail!(WentBack(slot)),
             _ => bail!("another process has taken over the copy in slot {slot}"),
         }
     }
@@ -242,7 +250,11 @@ impl Batch {
         let watched = Vec::from_iter(self.slots.keys().map(|&it| position_key(it)));
         let decide = || async {
             let with_preface = |words: &Vec<&[u8]>| {
-                let command = Command::from_words(words);
+                // Only a node of ours finds the slots of a transaction by itself.
+                let command = match store.kind {
+                    Kind::Scatterback => Command::from_words(words),
+                    _ => Command::from_words(words).routed_by(&watched[0]),
+                };
                 deadlines::before(&command).into_iter().chain([command])
             };
             let mut commands = Vec::from_iter(self.commands().iter().flat_map(with_preface));

@@ -47,13 +47,52 @@ pub enum Retiming {
     ReleaseExcept(Range<u64>),
 }
 
+/// By how much a store's deadlines are held.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Hold {
+    keys_ms: u64,
+    fields_ms: u64,
+}
+
+impl Hold {
+    pub const NONE: Hold = Hold {
+        keys_ms: 0,
+        fields_ms: 0,
+    };
+    pub const USUAL: Hold = Hold {
+        keys_ms: HOLD_MS,
+        fields_ms: HOLD_MS,
+    };
+    /// Redis takes no deadline for a field from twice this on. It is 1,115 years.
+    pub const AT_REDIS: Hold = Hold {
+        keys_ms: HOLD_MS,
+        fields_ms: 1 << 45,
+    };
+
+    pub fn of_key(self, at_ms: u64) -> anyhow::Result<u64> {
+        shifted(at_ms, self.keys_ms)
+    }
+
+    pub fn of_field(self, at_ms: u64) -> anyhow::Result<u64> {
+        ensure!(
+            self != Hold::AT_REDIS || at_ms < self.fields_ms,
+            "a copy in Redis cannot keep a field's deadline from the year 3084 on"
+        );
+        shifted(at_ms, self.fields_ms)
+    }
+}
+
 /// Deadlines keep their order, so `GT` and `LT` decide as at the source.
 pub fn hold(at_ms: u64) -> anyhow::Result<u64> {
+    shifted(at_ms, HOLD_MS)
+}
+
+fn shifted(at_ms: u64, by_ms: u64) -> anyhow::Result<u64> {
     ensure!(
-        !(HOLD_MS..2 * HOLD_MS).contains(&at_ms),
+        !(by_ms..2 * by_ms).contains(&at_ms),
         "a copy cannot keep a deadline between the years 128,000 and 255,000"
     );
-    Ok(at_ms + u64::from(at_ms < HOLD_MS) * HOLD_MS)
+    Ok(at_ms + u64::from(at_ms < by_ms) * by_ms)
 }
 
 /// If the command compares the deadlines of some fields with a held one: a script that holds those first.
@@ -212,6 +251,7 @@ async fn visit(
             let script = some.iter().map(|it| &it.0).fold(start, Command::arg);
             let script = script.arg(writer.stamp_start()).arg(verb);
             let script = script.number(kept.start as i64).number(kept.end as i64);
+            let script = script.number(writer.store().hold.fields_ms as i64);
             some.iter().map(|it| it.1.text()).fold(script, Command::arg)
         };
         let left = match writer.store().run(&RETIME, script).await? {
@@ -242,6 +282,15 @@ mod tests {
         assert_eq!(hold(7).unwrap(), HOLD_MS + 7);
         assert_eq!(hold(i64::MAX as u64).unwrap(), i64::MAX as u64);
         assert!(hold(HOLD_MS).is_err() && hold(2 * HOLD_MS - 1).is_err());
+        assert_eq!(
+            Hold::AT_REDIS.of_field((1 << 45) - 1).unwrap(),
+            (1 << 46) - 1
+        );
+        assert!(
+            [1 << 45, 1 << 46]
+                .iter()
+                .all(|&it| Hold::AT_REDIS.of_field(it).is_err())
+        );
     }
 
     #[test]

@@ -1,9 +1,10 @@
 //! Reads keys of a source and of its copy, and says whether they are the same.
 
-use super::hold;
+use super::deadlines::Hold;
 use anyhow::bail;
 use scatterback_client::{Command, Reply};
 use scatterback_datatypes::hyperloglog::registers;
+use scatterback_rdb::file::KeyRecord;
 use scatterback_rdb::{self as rdb, Stream, Value};
 
 /// How much of a key is read.
@@ -39,6 +40,29 @@ impl Depth {
         names.iter().map(move |name| Command::read(name, key))
     }
 
+    /// What its commands would show of a key that a file has, or lacks.
+    pub fn of(self, record: Option<&KeyRecord>) -> Dumped {
+        let dump = |value: &Value| {
+            let (place, length) = match value {
+                _ if self == Depth::Whole => return rdb::dump(value),
+                Value::String(bytes) => (0, bytes.len()),
+                Value::List(all) => (1, all.len()),
+                Value::Set(all) => (2, all.len()),
+                Value::SortedSet(all) => (3, all.len()),
+                Value::Hash(all) => (4, all.len()),
+                Value::ExpiringHash(all) => (4, all.len()),
+                Value::Stream(stream) => (5, stream.entries.len()),
+            };
+            let mut lengths = [[0; 8]; 6];
+            lengths[place] = (length as u64).to_le_bytes();
+            rdb::dump(&Value::String(lengths.as_flattened().into()))
+        };
+        Dumped {
+            payload: record.and_then(|it| it.value.as_ref().ok()).map(dump),
+            deadline: record.and_then(|it| it.expires_at_ms),
+        }
+    }
+
     /// Takes the replies to one key's commands.
     pub fn read(self, replies: impl Iterator<Item = Reply>) -> anyhow::Result<Dumped> {
         let (mut replies, mut lengths) = (replies.take(self.commands(b"").count()), Vec::new());
@@ -65,26 +89,30 @@ impl Depth {
 }
 
 impl Dumped {
+    pub fn exists(&self) -> bool {
+        self.payload.is_some()
+    }
+
     pub fn bytes(&self) -> usize {
         self.payload.as_ref().map_or(0, Vec::len)
     }
 
     /// Whether `copy`, whose deadlines are held, has the same apart from what has expired by this time.
-    pub fn agrees_with(&self, copy: &Dumped, now_ms: u64) -> anyhow::Result<bool> {
-        Ok(essence(self, hold, now_ms)? == essence(copy, Ok, now_ms)?)
+    pub fn agrees_with(&self, copy: &Dumped, hold: Hold, now_ms: u64) -> anyhow::Result<bool> {
+        let now_ms = [hold.of_key(now_ms)?, hold.of_field(now_ms)?];
+        Ok(essence(self, hold, now_ms)? == essence(copy, Hold::NONE, now_ms)?)
     }
 }
 
-/// What is left of a key at this time, in a form that does not depend on how it is stored.
+/// What is left of a key at these times of the copy, in a form that does not depend on how it is stored.
 fn essence(
     Dumped { payload, deadline }: &Dumped,
-    held: fn(u64) -> anyhow::Result<u64>,
-    now_ms: u64,
+    hold: Hold,
+    [keys_ms, fields_ms]: [u64; 2],
 ) -> anyhow::Result<Option<(Value<'_>, Option<u64>)>> {
-    let now_ms = hold(now_ms)?;
-    let lives = |deadline: Option<u64>| deadline.is_none_or(|it| it > now_ms);
-    let deadline = deadline.map(held).transpose()?;
-    let Some(payload) = payload.as_ref().filter(|_| lives(deadline)) else {
+    let lives = |deadline: Option<u64>, now_ms| deadline.is_none_or(|it| it > now_ms);
+    let deadline = deadline.map(|it| hold.of_key(it)).transpose()?;
+    let Some(payload) = payload.as_ref().filter(|_| lives(deadline, keys_ms)) else {
         return Ok(None);
     };
     let mut value = match rdb::restore(payload, &mut { usize::MAX })? {
@@ -103,9 +131,9 @@ fn essence(
         Value::SortedSet(members) => members.sort_unstable_by(|a, b| a.0.cmp(&b.0)),
         Value::ExpiringHash(fields) => {
             for field in &mut *fields {
-                field.2 = field.2.map(held).transpose()?;
+                field.2 = field.2.map(|it| hold.of_field(it)).transpose()?;
             }
-            fields.retain(|it| lives(it.2));
+            fields.retain(|it| lives(it.2, fields_ms));
             fields.sort_unstable();
             if fields.is_empty() {
                 return Ok(None);
@@ -129,5 +157,35 @@ fn forget_what_replicas_lack(stream: &mut Stream) {
             consumer.pending.sort_by_key(|it| it.id);
             (consumer.pending.iter_mut()).for_each(|it| (it.delivered_ms, it.deliveries) = (0, 0));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_outline_of_a_files_key_is_that_which_a_server_shows() {
+        let record = KeyRecord {
+            database: 0,
+            key: b"k".into(),
+            expires_at_ms: None,
+            value: Ok(Value::List(vec![b"a".into(), b"b".into()])),
+        };
+        let agrees = |length| {
+            let reply = |command: Command| match command.each_word().next() {
+                Some(b"PEXPIRETIME") => Reply::Integer(-1),
+                Some(b"LLEN") => Reply::Integer(length),
+                _ => Reply::Error("WRONGTYPE".into()),
+            };
+            let shown = Depth::Outline
+                .read(Depth::Outline.commands(b"k").map(reply))
+                .unwrap();
+            Depth::Outline
+                .of(Some(&record))
+                .agrees_with(&shown, Hold::USUAL, 0)
+                .unwrap()
+        };
+        assert_eq!([1, 2, 3].map(agrees), [false, true, false]);
     }
 }

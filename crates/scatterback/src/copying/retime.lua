@@ -1,5 +1,5 @@
 -- KEYS has a position key, and then the key of each part. ARGV has the start of the position's stamp, whether to hold
--- or to release, the times between which deadlines stay held, and then the parts.
+-- or to release, the times between which deadlines stay held, the hold of fields, and then the parts.
 -- The reply is nil if the slot is another process's. Otherwise it has each part that is left, after its key's index.
 if string.find(redis.call('GET', KEYS[1]) or '', ARGV[1], 1, true) ~= 1 then return false end
 local holds, past, horizon, left = ARGV[2] == 'hold', tonumber(ARGV[3]), tonumber(ARGV[4]), {}
@@ -9,18 +9,22 @@ local function leave(i, part)
 end
 local function retimed(at, i, part)
   if holds then return held(at) end
-  if at < HOLD or at >= 2 * HOLD then return nil end
-  at = at - HOLD
+  local hold = part == 'k' and HOLD or tonumber(ARGV[5])
+  if at < hold or at >= 2 * hold then return nil end
+  at = at - hold
   if at < past or at >= horizon then return string.format('%.0f', at) end
   leave(i, part)
 end
+local function fields_can_expire(key)
+  return not string.find(string.lower(redis.pcall('HPEXPIRETIME', key, 'FIELDS', 1, '').err or ''), 'unknown')
+end
 for i = 2, #KEYS do
-  local key, kind, rest = KEYS[i], string.sub(ARGV[i + 3], 1, 1), string.sub(ARGV[i + 3], 2)
+  local key, kind, rest = KEYS[i], string.sub(ARGV[i + 4], 1, 1), string.sub(ARGV[i + 4], 2)
   if kind == 'k' or kind == 'a' and rest == '0' then
     local at = retimed(redis.call('PEXPIRETIME', key), i, 'k')
     if at then redis.call('PEXPIREAT', key, at) end
   end
-  if kind ~= 'k' and redis.call('TYPE', key).ok == 'hash' then
+  if kind ~= 'k' and redis.call('TYPE', key).ok == 'hash' and fields_can_expire(key) then
     local fields = {rest}
     if kind == 'a' then
       local step = redis.call('HSCAN', key, rest, 'COUNT', 1000, 'NOVALUES')

@@ -1,9 +1,13 @@
 //! A connection to a source or a target, which outwaits its faults.
 
+use super::batch::Saved;
+use super::deadlines::Hold;
 use crate::flags;
-use anyhow::{Context, bail};
+use crate::snapshots::loader::has_code;
+use anyhow::{Context, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use scatterback_client::{Client, Command, Error, Host, Options, Reply, Slot};
+use scatterback_protocol::SlotRange;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
@@ -24,6 +28,8 @@ pub struct Store {
     pub client: Client,
     pub kind: Kind,
     pub host: Host,
+    /// That of a copy in it.
+    pub hold: Hold,
     warned: Arc<Mutex<Option<Instant>>>,
 }
 
@@ -33,6 +39,10 @@ pub enum Kind {
     OtherCluster,
     LoneServer,
 }
+
+#[derive(Debug, thiserror::Error)]
+#[error("the source is itself an unfinished copy. First end its `mirror` or `follow`")]
+pub struct Unfinished;
 
 /// A script that is sent so often that its digest stands for it.
 pub struct Script {
@@ -102,12 +112,40 @@ impl Store {
         let (client, kind) = (timeout(FIRST_CONTACT, connect).await.ok())
             .with_context(|| format!("nothing is serving at {host}{hint}"))?
             .with_context(|| format!("cannot use {host}"))?;
-        Ok(Store {
+        let mut store = Store {
             client,
             kind,
             host,
+            hold: Hold::USUAL,
             warned: Arc::default(),
-        })
+        };
+        if kind != Kind::Scatterback && store.info("server", "valkey_version").await?.is_none() {
+            store.hold = Hold::AT_REDIS;
+        }
+        Ok(store)
+    }
+
+    /// An unfinished copy has false deadlines, and to copy it back would have each side empty the other.
+    pub async fn ensure_original(&self, slots: SlotRange) -> anyhow::Result<()> {
+        for slot in [slots.first, slots.last] {
+            let saved = match Saved::read(self, slot).await {
+                // After an accepted loss, even a key that has never existed may be refused.
+                Err(why) if has_code(&why, "TORN") => continue,
+                saved => saved,
+            };
+            let saved = saved.with_context(|| format!("cannot read from {}", self.host))?;
+            ensure!(saved.is_none(), Unfinished);
+        }
+        Ok(())
+    }
+
+    /// A field of the `INFO` of slot 0's master.
+    pub async fn info(&self, section: &str, name: &str) -> anyhow::Result<Option<String>> {
+        let text = self.call(Command::keyless("INFO").arg(section)).await;
+        let text = text.with_context(|| format!("cannot use {}", self.host))?;
+        let text = String::from_utf8_lossy(&text.into_bytes().unwrap_or_default()).into_owned();
+        let value = |line: &str| Some(line.strip_prefix(name)?.strip_prefix(':')?.to_owned());
+        Ok(text.lines().find_map(value))
     }
 
     /// Sends a command that may be repeated, until it is answered.
@@ -200,6 +238,21 @@ impl Store {
         })
     }
 
+    /// Fails unless the keys of these slots of ours can be listed.
+    pub async fn ensure_listable(&self, slots: Vec<Slot>) -> anyhow::Result<()> {
+        let probe = async |slot| {
+            // The first step only gives a cursor for the slot.
+            let first = items(self.call(slot_scan(slot, b"0")).await?)
+                .into_iter()
+                .next();
+            let cursor = first.and_then(Reply::into_bytes).unwrap_or_default();
+            Ok(self
+                .call(slot_scan(slot, &cursor).arg("COUNT").number(1))
+                .await?)
+        };
+        each_slot(slots, probe).await.map(drop)
+    }
+
     async fn scan(&self, step: impl Fn(&[u8]) -> Command) -> anyhow::Result<Vec<Vec<u8>>> {
         let (mut cursor, mut keys) = (b"0".to_vec(), Vec::new());
         loop {
@@ -231,10 +284,7 @@ impl Listing<'_> {
     async fn unsorted(&self, slot: Slot) -> anyhow::Result<Vec<Vec<u8>>> {
         let (store, number, tag) = (self.store, slot.index() as i64, slot.some_tag());
         match store.kind {
-            Kind::Scatterback => {
-                let step = |cursor: &[u8]| Command::read("CLUSTERSCAN", cursor).routed_by(&tag);
-                store.scan(|it| step(it).arg("SLOT").number(number)).await
-            }
+            Kind::Scatterback => store.scan(|it| slot_scan(slot, it)).await,
             Kind::OtherCluster => {
                 let list = Command::read("CLUSTER", "GETKEYSINSLOT").routed_by(&tag);
                 // Alone, the listing would not be redirected to the slot's owner.
@@ -258,6 +308,11 @@ impl Listing<'_> {
             }
         }
     }
+}
+
+fn slot_scan(slot: Slot, cursor: &[u8]) -> Command {
+    let step = Command::read("CLUSTERSCAN", cursor).routed_by(slot.some_tag());
+    step.arg("SLOT").number(slot.index() as i64)
 }
 
 /// The results come in any order.

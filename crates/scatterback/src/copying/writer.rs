@@ -3,16 +3,17 @@
 //! A slot has one batch under way at a time, and its later changes gather in the next. Slots do not wait for
 //! each other, unless a change has keys in several.
 
-use super::batch::{self, Batch, Halt, Saved, Stamp, Step};
-use super::deadlines::{Held, hold};
-use super::store::{Store, each_slot};
+use super::batch::{self, Batch, Halt, Saved, Stamp, Step, WentBack};
+use super::deadlines::{Held, Hold};
+use super::libraries;
+use super::store::{Kind, Listing, Store, each_slot};
 use crate::snapshots::{loader::in_place, quoted};
 use anyhow::{Context, anyhow, bail, ensure};
 use scatterback_client::{Command, Slot};
 use scatterback_protocol::SlotRange;
 use scatterback_rdb::Value;
 use scatterback_rdb::file::KeyRecord;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 use tokio::sync::{Semaphore, oneshot, watch};
@@ -38,7 +39,7 @@ const KEYS_PER_DELETION: usize = 1000;
 pub struct Change {
     /// These include the slots of all the commands' keys.
     pub slots: Vec<Slot>,
-    /// Their deadlines must be [held](hold).
+    /// Their deadlines must be [held](Hold).
     pub commands: Vec<Command>,
     /// Where in the source these slots then stand. Empty means that they must be copied anew.
     pub position: String,
@@ -89,7 +90,7 @@ struct Lane {
     numbers: VecDeque<u64>,
     last_number: u64,
     position: String,
-    /// Its keys, if they were listed at the start and no command has come since.
+    /// Its keys, if they have been listed and no command has come since.
     known_keys: Option<Vec<Vec<u8>>>,
 }
 
@@ -97,7 +98,7 @@ impl Writer {
     /// Unless it `replaces`, it never deletes a key that no writer has made, and begins only in empty slots.
     pub async fn open(store: Store, slots: SlotRange, replaces: bool) -> anyhow::Result<Writer> {
         let context = || format!("cannot keep a copy in {}", store.host);
-        let process = getrandom::u64()? >> 16;
+        let process = store.time_ms().await.with_context(context)? << 20 | getrandom::u64()? >> 44;
         let lanes = claim_all(&store, slots, replaces, process).await;
         let queue = Queue {
             batches: VecDeque::new(),
@@ -118,12 +119,45 @@ impl Writer {
         })))
     }
 
+    /// For one that is only to end the copy as it is. If there is none, it says so and writes nothing, since the store
+    /// may be in use. That is no failure, for an earlier command may have ended the copy unseen.
+    pub async fn take_over(store: &Store, slots: SlotRange) -> anyhow::Result<Option<Writer>> {
+        if Writer::unclaimed(store, slots).await?.len() == slots.count() {
+            println!(
+                "Nothing was changed, since {} has no unfinished copy in slots {slots}. \
+                It has been finished already, or this is the wrong address.",
+                store.host
+            );
+            return Ok(None);
+        }
+        // It deletes nothing, so no other keys stand in its way.
+        let writer = Writer::open(store.clone(), slots, true).await?;
+        let lacking = slots.iter().filter(|&it| writer.position(it).is_empty());
+        if let lacking @ 1.. = lacking.count() {
+            tracing::warn!(
+                "{lacking} slots were not following the source, and may lack keys or parts of them"
+            );
+        }
+        Ok(Some(writer))
+    }
+
+    /// Whichever writer has the slot.
+    pub async fn saved_position(store: &Store, slot: Slot) -> anyhow::Result<String> {
+        let saved = Saved::read(store, slot).await;
+        let saved = saved.with_context(|| format!("cannot read from {}", store.host))?;
+        Ok(saved.unwrap_or_default().position)
+    }
+
     pub fn store(&self) -> &Store {
         &self.0.store
     }
 
     pub fn slots(&self) -> SlotRange {
         self.0.slots
+    }
+
+    pub fn replaces(&self) -> bool {
+        self.0.replaces
     }
 
     /// How the position of each slot begins for as long as it is this writer's.
@@ -160,12 +194,16 @@ impl Writer {
         self.flush().await
     }
 
-    /// Those of these slots that no writer has claimed. It fails unless they are empty.
-    pub async fn unused_slots(store: &Store, slots: SlotRange) -> anyhow::Result<Vec<Slot>> {
+    async fn unclaimed(store: &Store, slots: SlotRange) -> anyhow::Result<Vec<Slot>> {
         let read =
             |slot| async move { Ok(Saved::read(store, slot).await?.is_none().then_some(slot)) };
-        let unused = each_slot(slots.iter().collect(), read).await?;
-        let unused = Vec::from_iter(unused.into_iter().flatten());
+        let all = each_slot(slots.iter().collect(), read).await?;
+        Ok(all.into_iter().flatten().collect())
+    }
+
+    /// Those of these slots that no writer has claimed. It fails unless they are empty.
+    pub async fn unused_slots(store: &Store, slots: SlotRange) -> anyhow::Result<Vec<Slot>> {
+        let unused = Writer::unclaimed(store, slots).await?;
         if unused.is_empty() {
             return Ok(unused);
         }
@@ -180,6 +218,25 @@ impl Writer {
             }
         };
         each_slot(unused, check).await
+    }
+
+    /// Fails if an idle slot has lost its last batch, or has been taken over. A busy one's next batch shows that.
+    pub async fn check(&self, slots: Vec<Slot>) -> anyhow::Result<()> {
+        let check = |slot| async move {
+            let before = self.idle_after(slot);
+            let saved = Saved::read(&self.0.store, slot).await?.unwrap_or_default();
+            match before.filter(|_| self.idle_after(slot) == before) {
+                Some(number) => saved.ensure_stamp(Stamp(self.0.process, number), slot),
+                None => Ok(()),
+            }
+        };
+        each_slot(slots, check).await.map(drop)
+    }
+
+    /// The number of the slot's last batch, if that is saved.
+    fn idle_after(&self, slot: Slot) -> Option<u64> {
+        let lane = &self.queue().lanes[slot.index()];
+        lane.numbers.is_empty().then_some(lane.last_number)
     }
 
     /// Fails if the slot has been taken over or finished. This comes before a write that no batch can carry.
@@ -226,24 +283,35 @@ impl Writer {
 
     /// Writes a key of any size. Its slot then has no position.
     pub async fn put(&self, record: KeyRecord<'_>) -> anyhow::Result<()> {
-        let slot = Slot::of(&record.key);
-        for command in Writer::commands_for(record)? {
+        let (slot, store) = (Slot::of(&record.key), self.store());
+        for command in Writer::commands_for(record, store.hold, store.kind == Kind::Scatterback)? {
             self.write_to(slot, vec![command], "").await?;
         }
         Ok(())
     }
 
     /// Those that replace a key, and hold its deadlines.
-    pub fn commands_for(record: KeyRecord<'_>) -> anyhow::Result<Vec<Command>> {
+    pub fn commands_for(
+        record: KeyRecord<'_>,
+        hold: Hold,
+        is_for_us: bool,
+    ) -> anyhow::Result<Vec<Command>> {
         let unfit = |what| anyhow!("{}: {what} are not supported", quoted(&record.key));
         let mut value = record.value.map_err(unfit)?;
+        let name = || quoted(&record.key);
         if let Value::ExpiringHash(fields) = &mut value {
             for at_ms in fields.iter_mut().flat_map(|it| &mut it.2) {
-                *at_ms = hold(*at_ms)?;
+                *at_ms = hold.of_field(*at_ms).with_context(name)?;
             }
         }
-        let expires_at_ms = record.expires_at_ms.map(hold).transpose()?;
-        Ok(in_place::commands_for(&record.key, &value, expires_at_ms))
+        let expires_at_ms = record.expires_at_ms.map(|it| hold.of_key(it));
+        let expires_at_ms = expires_at_ms.transpose().with_context(name)?;
+        Ok(in_place::commands_for(
+            &record.key,
+            &value,
+            expires_at_ms,
+            is_for_us,
+        ))
     }
 
     /// Deletes all keys of these slots.
@@ -254,7 +322,7 @@ impl Writer {
             true => None,
             false => {
                 self.flush().await?;
-                Some(store.listing().await?)
+                Some(self.listing_for(slots).await?)
             }
         };
         let listing = listing.as_ref();
@@ -284,6 +352,25 @@ impl Writer {
         each_slot(slots.to_vec(), clear).await.map(drop)
     }
 
+    /// A lone server can list only all its keys, so those of other idle slots are kept for when these are cleared.
+    async fn listing_for(&self, wanted: &[Slot]) -> anyhow::Result<Listing<'_>> {
+        let (store, wanted) = (&self.0.store, BTreeSet::from_iter(wanted));
+        let others = self
+            .0
+            .slots
+            .iter()
+            .filter(|it| store.kind == Kind::LoneServer && !wanted.contains(it));
+        let idle = Vec::from_iter(others.filter_map(|it| Some((it, self.idle_after(it)?))));
+        let listing = store.listing().await?;
+        for (slot, number) in idle {
+            let keys = listing.keys(slot).await?;
+            if self.idle_after(slot) == Some(number) {
+                self.queue().lanes[slot.index()].known_keys = Some(keys);
+            }
+        }
+        Ok(listing)
+    }
+
     /// How many keys of these slots have been made by writers, and saved.
     pub async fn own_keys(&self, slots: &[Slot]) -> anyhow::Result<i64> {
         let count = |slot| async move {
@@ -305,7 +392,10 @@ impl Writer {
         let ends = |it: &anyhow::Result<u64>| !it.as_ref().is_ok_and(|&it| it < number);
         match &*news.wait_for(ends).await? {
             Ok(_) => Ok(()),
-            Err(error) => bail!("{error:#}"),
+            Err(error) => match error.downcast_ref() {
+                Some(&WentBack(slot)) => bail!(WentBack(slot)),
+                None => bail!("{error:#}"),
+            },
         }
     }
 
@@ -518,5 +608,6 @@ async fn claim_all(
     for (slot, position) in each_slot(slots.iter().collect(), claim).await? {
         lanes[slot.index()].position = position;
     }
+    libraries::shut_out_earlier_attempts(store).await?;
     Ok(lanes)
 }

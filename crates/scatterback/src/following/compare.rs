@@ -3,36 +3,23 @@
 //! A transaction at the source reads some keys and the offset of its stream. Their slot's changes then halt at that
 //! offset while the copy is read, so even a key that never rests must be the same.
 
-use super::libraries;
 use super::masters::Masters;
 use super::replica::{History, TICK};
-use super::requests::Counts;
-use crate::copying::Store;
-use crate::copying::essence::{Depth, Dumped};
-use crate::snapshots::loader::is_too_much;
-use crate::snapshots::quoted;
-use anyhow::{Context, ensure};
+use crate::copying::compare::{self, Comparison, Sides, unreadable};
+use crate::copying::essence::Depth;
+use crate::copying::libraries;
+use crate::copying::requests::Counts;
+use anyhow::Context;
 use futures_util::future::try_join;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use scatterback_client::{Command, Error, Reply, Slot};
-use std::cell::RefCell;
 use std::sync::atomic::Ordering::SeqCst;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
-/// A request is for as many keys as would have filled this, going by the last ones.
-const STEP_BYTES: usize = 64 << 10;
-const STEP_KEYS_MAX: usize = 256;
 /// A step mostly waits for the copy, so many are under way. But only a few may be at the source.
 const SLOTS_AT_ONCE: usize = 4096;
 const AT_SOURCE_MAX: usize = 32;
-const KEYS_SHOWN_MAX: usize = 10;
-
-struct Comparison<'m, 'f> {
-    masters: &'m Masters<'f>,
-    found: RefCell<Found>,
-    at_source: Semaphore,
-}
 
 /// The line of progress tells of a comparison until this is dropped.
 struct Shown<'m, 'f>(&'m Masters<'f>);
@@ -43,23 +30,15 @@ impl Drop for Shown<'_, '_> {
     }
 }
 
-#[derive(Default)]
-struct Found {
-    counts: Counts,
-    differing: u64,
-    shown: Vec<String>,
-}
-
 /// The deadlines of the copy must all be held. The error names keys that differ.
 pub async fn compare(masters: &Masters<'_>) -> anyhow::Result<Counts> {
     let (source, target) = (&masters.follower.source, masters.writer.store());
     masters.drain().await?;
     let listings = try_join(source.listing(), target.listing()).await?;
-    let comparison = Comparison {
-        masters,
-        found: RefCell::default(),
-        at_source: Semaphore::new(AT_SOURCE_MAX),
-    };
+    let (comparison, at_source) = (
+        Comparison::new(source, target),
+        Semaphore::new(AT_SOURCE_MAX),
+    );
     let (slots, _shown) = (masters.writer.slots(), Shown(masters));
     masters.compared_slots.set(Some(0));
     let compare_slot = async |slot| {
@@ -67,7 +46,14 @@ pub async fn compare(masters: &Masters<'_>) -> anyhow::Result<Counts> {
         keys.extend(more);
         keys.sort();
         keys.dedup();
-        comparison.compare_slot(slot, &keys).await?;
+        let read = async |keys: &[Vec<u8>], depth| loop {
+            if let Some(sides) = read_both(masters, &at_source, slot, keys, depth).await? {
+                return Ok(sides);
+            }
+            sleep(TICK).await;
+            masters.drain().await?;
+        };
+        comparison.add(&keys, read).await?;
         masters.compared_slots.update(|it| it.map(|it| it + 1));
         anyhow::Ok(())
     };
@@ -75,140 +61,57 @@ pub async fn compare(masters: &Masters<'_>) -> anyhow::Result<Counts> {
         .map(compare_slot)
         .buffer_unordered(SLOTS_AT_ONCE);
     compared.try_collect::<()>().await?;
-    let Found {
-        counts,
-        differing,
-        shown,
-    } = comparison.found.into_inner();
-    ensure!(
-        differing == 0,
-        "{differing} of {} keys differ between {} and {}, such as {}",
-        counts.compared,
-        source.host,
-        target.host,
-        shown.join(", ")
-    );
-    libraries::compare(masters).await?;
+    let counts = comparison.verdict()?;
+    libraries::compare(source, masters.writer, masters.drain()).await?;
     Ok(counts)
 }
 
-impl Comparison<'_, '_> {
-    async fn compare_slot(&self, slot: Slot, mut keys: &[Vec<u8>]) -> anyhow::Result<()> {
-        let (mut count, mut depth) = (8, Depth::Whole);
-        while !keys.is_empty() {
-            let (some, rest) = keys.split_at(count.min(keys.len()));
-            match self.read_both(slot, some, depth).await {
-                Ok(Some([originals, copies])) => {
-                    self.judge(some, &originals, &copies).await?;
-                    self.found.borrow_mut().counts.outlined += u64::from(depth == Depth::Outline);
-                    let bytes: usize = originals.iter().map(Dumped::bytes).sum();
-                    count = (some.len() * STEP_BYTES / bytes.max(1)).clamp(1, STEP_KEYS_MAX);
-                    (keys, depth) = (rest, Depth::Whole);
-                }
-                Ok(None) => {
-                    sleep(TICK).await;
-                    self.masters.drain().await?;
-                }
-                Err(error)
-                    if depth == Depth::Whole && error.downcast_ref().is_some_and(is_too_much) =>
-                {
-                    match some.len() {
-                        1 => (count, depth) = (1, Depth::Outline),
-                        many => count = many / 2,
-                    }
-                }
-                Err(error) => return Err(error),
-            }
+/// None if the slot's master has changed or does not answer.
+async fn read_both(
+    masters: &Masters<'_>,
+    at_source: &Semaphore,
+    slot: Slot,
+    keys: &[Vec<u8>],
+    depth: Depth,
+) -> anyhow::Result<Option<Sides>> {
+    let Masters {
+        follower, writer, ..
+    } = *masters;
+    let Some(session) = masters.session_of(slot) else {
+        return Ok(None);
+    };
+    let mut commands = Vec::from_iter(keys.iter().flat_map(|it| depth.commands(it)));
+    commands.push(
+        Command::keyless("INFO")
+            .arg("replication")
+            .routed_by(&keys[0]),
+    );
+    let turn = at_source.acquire().await?;
+    let stop = session.marks.stop_at(session.master.received.load(SeqCst));
+    let asked = timeout(100 * TICK, follower.source.client.transaction(&commands)).await;
+    let mut originals = match asked {
+        Ok(Ok(replies)) => replies,
+        Ok(Err(error @ Error::Server(_))) => {
+            return Err(error).context(unreadable(&follower.source, &keys[0]));
         }
-        Ok(())
-    }
-
-    /// None if the slot's master has changed or does not answer.
-    async fn read_both(
-        &self,
-        slot: Slot,
-        keys: &[Vec<u8>],
-        depth: Depth,
-    ) -> anyhow::Result<Option<[Vec<Dumped>; 2]>> {
-        let Masters {
-            follower, writer, ..
-        } = *self.masters;
-        let Some(session) = self.masters.session_of(slot) else {
-            return Ok(None);
-        };
-        let mut commands = Vec::from_iter(keys.iter().flat_map(|it| depth.commands(it)));
-        commands.push(
-            Command::keyless("INFO")
-                .arg("replication")
-                .routed_by(&keys[0]),
-        );
-        let turn = self.at_source.acquire().await?;
-        let stop = session.marks.stop_at(session.master.received.load(SeqCst));
-        let asked = timeout(100 * TICK, follower.source.client.transaction(&commands)).await;
-        let mut originals = match asked {
-            Ok(Ok(replies)) => replies,
-            Ok(Err(error @ Error::Server(_))) => {
-                return Err(error).context(unreadable(&follower.source, &keys[0]));
-            }
-            _ => return Ok(None),
-        };
-        commands.pop();
-        let info = originals
-            .pop()
-            .and_then(Reply::into_bytes)
-            .unwrap_or_default();
-        let history = History::parse(&String::from_utf8_lossy(&info));
-        let Some(history) = history.filter(|it| session.history.get() == Some(&it.id)) else {
-            return Ok(None);
-        };
-        let halter = writer.clone();
-        let reached = session.marks.at(history.offset, move || halter.halt(slot));
-        drop((stop, turn));
-        let Ok(halted) = reached.await else {
-            return Ok(None);
-        };
-        let (_halt, target) = (halted.await?, writer.store());
-        let copies = target.insist(|| target.client.transaction(&commands)).await;
-        let copies = copies.with_context(|| unreadable(target, &keys[0]))?;
-        let read = |store, replies: Vec<Reply>| {
-            let mut replies = replies.into_iter();
-            let read = |key: &Vec<u8>| match depth.read(&mut replies) {
-                Err(why) => Err(Error::Server(why.to_string())).context(unreadable(store, key)),
-                dumped => dumped,
-            };
-            keys.iter().map(read).collect::<anyhow::Result<Vec<_>>>()
-        };
-        Ok(Some([
-            read(&follower.source, originals)?,
-            read(target, copies)?,
-        ]))
-    }
-
-    async fn judge(
-        &self,
-        keys: &[Vec<u8>],
-        originals: &[Dumped],
-        copies: &[Dumped],
-    ) -> anyhow::Result<()> {
-        for ((key, original), copy) in keys.iter().zip(originals).zip(copies) {
-            let agree_at = |now_ms| {
-                (original.agrees_with(copy, now_ms))
-                    .with_context(|| format!("cannot compare {}", quoted(key)))
-            };
-            // The copy keeps what has expired until the source gets round to deleting it.
-            let source = &self.masters.follower.source;
-            let differs = !agree_at(0)? && !agree_at(source.time_ms_at(key).await?)?;
-            let mut found = self.found.borrow_mut();
-            found.counts.compared += 1;
-            found.differing += u64::from(differs);
-            if differs && found.shown.len() < KEYS_SHOWN_MAX {
-                found.shown.push(quoted(key));
-            }
-        }
-        Ok(())
-    }
-}
-
-fn unreadable(store: &Store, key: &[u8]) -> String {
-    format!("cannot read {} at {}", quoted(key), store.host)
+        _ => return Ok(None),
+    };
+    let info = originals
+        .pop()
+        .and_then(Reply::into_bytes)
+        .unwrap_or_default();
+    let history = History::parse(&String::from_utf8_lossy(&info));
+    let Some(history) = history.filter(|it| session.history.get() == Some(&it.id)) else {
+        return Ok(None);
+    };
+    let halter = writer.clone();
+    let reached = session.marks.at(history.offset, move || halter.halt(slot));
+    drop((stop, turn));
+    let Ok(halted) = reached.await else {
+        return Ok(None);
+    };
+    let _halt = halted.await?;
+    let copies = compare::read(writer.store(), keys, depth).await?;
+    let originals = compare::parse(&follower.source, keys, depth, originals)?;
+    Ok(Some([originals, copies]))
 }

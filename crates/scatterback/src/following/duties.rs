@@ -5,9 +5,9 @@ use super::compare::compare;
 use super::fence::Fence;
 use super::masters::Masters;
 use super::replica::TICK;
-use super::requests::{Answer, BEAT, Counts, QUICK_LOOK, Request, Task};
 use crate::copying::Writer;
 use crate::copying::deadlines::{Held, Retiming, retime_all};
+use crate::copying::requests::{Answer, Counts, QUICK_LOOK, Request, Task};
 use crate::copying::stage::{self, Stage};
 use anyhow::{Context, ensure};
 use futures_util::future::{join_all, try_join_all};
@@ -64,7 +64,7 @@ impl<'m, 'f> Duties<'m, 'f> {
             answered = Some(request);
             let outcome = tokio::select! {
                 outcome = duties.perform(request) => outcome,
-                withdrawn = beat(masters, request) => withdrawn?,
+                withdrawn = request.beat(target, slots, || masters.progress()) => withdrawn?,
             };
             match (outcome, duties.until_ms) {
                 (Ok(_), Some(until_ms)) if request.task == Task::Stop => {
@@ -87,12 +87,9 @@ impl<'m, 'f> Duties<'m, 'f> {
 
     async fn perform(&mut self, request: Request) -> anyhow::Result<Counts> {
         let slots = self.masters.writer.slots();
+        request.ensure_covers("follow", slots)?;
         ensure!(
-            request.slots.contains(slots.first) && request.slots.contains(slots.last),
-            "one `scatterback follow` has the slots {slots}, so give all of those or none"
-        );
-        ensure!(
-            matches!(request.task, Task::Compare | Task::Prepare) || self.prepared_for.is_some(),
+            !matches!(request.task, Task::Release(_) | Task::Stop) || self.prepared_for.is_some(),
             "the `scatterback follow` of the slots {slots} has been interrupted meanwhile"
         );
         match request.task {
@@ -104,6 +101,9 @@ impl<'m, 'f> Duties<'m, 'f> {
             }
             Task::Release(horizon_ms) => self.release(horizon_ms).await?,
             Task::Stop => self.stop().await?,
+            Task::Settle | Task::Finish => {
+                anyhow::bail!("this copy is kept by `scatterback follow`, which has --switch")
+            }
         }
         Ok(Counts::default())
     }
@@ -204,23 +204,6 @@ impl<'m, 'f> Duties<'m, 'f> {
             stage::set(self.masters.writer, Some(Stage::Released(horizon_ms))).await?;
         }
         Ok(())
-    }
-}
-
-/// Shows the request's author that it is being worked on. It returns the request's outcome if that is withdrawn.
-async fn beat(masters: &Masters<'_>, request: Request) -> anyhow::Result<anyhow::Result<Counts>> {
-    let (target, slots) = (masters.writer.store(), masters.writer.slots());
-    let mut beats = 0;
-    loop {
-        sleep(BEAT).await;
-        if Request::read(target).await? != Some(request) {
-            return Ok(Err(anyhow::anyhow!(
-                "its command has ended, or has been cut off from the cluster"
-            )));
-        }
-        beats += 1;
-        let working = Answer::Working(beats, masters.progress());
-        request.answer(target, slots, working).await?;
     }
 }
 

@@ -3,6 +3,8 @@
 //! Most are passed on as they are. Deadlines are held, options that only a client's request needed are dropped,
 //! and a command with very many arguments becomes several.
 
+use crate::copying::deadlines::Hold;
+use crate::copying::libraries::LibraryChange;
 use crate::copying::{Writer, hold, is_own_key};
 use crate::snapshots::limits::Sizes;
 use crate::snapshots::quoted;
@@ -34,13 +36,6 @@ pub struct Write {
     pub slots: Vec<Slot>,
     /// It is a `SORT` that reads keys which it does not name.
     pub strays: bool,
-}
-
-pub enum LibraryChange {
-    Load(Vec<Vec<u8>>),
-    /// All others are deleted.
-    LoadOnly(Vec<Vec<u8>>),
-    Delete(Vec<u8>),
 }
 
 /// The words of a whole command in RESP.
@@ -178,7 +173,7 @@ fn rewrite(name: &str, words: Args, sizes: Sizes) -> anyhow::Result<Vec<Command>
             if let Some(why) = sizes.misfit(&record) {
                 bail!(why);
             }
-            Writer::commands_for(record)?
+            Writer::commands_for(record, Hold::USUAL, true)?
         }
         (
             "rpush" | "lpush" | "rpushx" | "lpushx" | "sadd" | "srem" | "zrem" | "pfadd",

@@ -10,11 +10,9 @@
 //! | `survey` | checking a snapshot |
 //! | `stream`, `effects` | from a stream's commands to changes |
 //! | `marks` | places in a stream at which something is to happen |
-//! | `requests` | how `--compare` and `--switch` reach the processes that follow |
-//! | `switch`, `duties` | the two sides of those requests |
+//! | `switch`, `duties` | the two sides of `--compare` and `--switch` |
 //! | `compare` | checking the copy while the source is written |
 //! | `fence` | stopping the source's writes |
-//! | `libraries` | functions |
 //! | `dry_run` | `--dry-run` |
 
 mod compare;
@@ -22,12 +20,10 @@ mod dry_run;
 mod duties;
 mod effects;
 mod fence;
-mod libraries;
 mod marks;
 mod masters;
 mod position;
 mod replica;
-mod requests;
 mod session;
 mod spool;
 mod stream;
@@ -35,7 +31,7 @@ mod survey;
 mod switch;
 
 use crate::copying::stage::{self, Stage};
-use crate::copying::{Address, Kind, Meter, Store, Writer};
+use crate::copying::{Address, Kind, Meter, Store, Writer, libraries, requests};
 use crate::snapshots::ClusterFlags;
 use crate::snapshots::limits::{Limits, Sizes};
 use crate::snapshots::take::slot_range;
@@ -43,6 +39,7 @@ use anyhow::{Context, bail, ensure};
 use clap::Args;
 use duties::{Duties, End};
 use masters::{Masters, Shares};
+use position::Position;
 use replica::{Master, Snapshot};
 use scatterback_client::{Command, Host, Options};
 use scatterback_protocol::SlotRange;
@@ -142,14 +139,17 @@ async fn follow(flags: &Flags, receivers: Handle) -> anyhow::Result<()> {
     );
     let slots = flags.slots;
     if flags.compare {
-        return switch::compare(&target, slots).await;
+        return requests::compare("follow", &target, slots).await;
     } else if flags.switch {
         return switch::switch(&target, slots).await;
     }
     match stage::read(&target, slots).await? {
         Some(_) if flags.dry_run => bail!("a switch has not ended; run `scatterback follow`"),
         Some(Stage::Done) => {}
-        _ if flags.promote => promote(&target, slots).await?,
+        _ if flags.promote => match Writer::take_over(&target, slots).await? {
+            Some(writer) => duties::promote(&writer).await?,
+            None => return Ok(()),
+        },
         Some(Stage::Promoting) => bail!("a --promote was interrupted; run it again"),
         stage => {
             let limits = Limits::of_each_node(&target.client).await?;
@@ -174,6 +174,16 @@ async fn follow(flags: &Flags, receivers: Handle) -> anyhow::Result<()> {
 /// Returns false if a switch has failed halfway. The next call undoes that, as a new process would.
 async fn follow_until_switch(follower: &Follower, target: &Store) -> anyhow::Result<bool> {
     let writer = Writer::open(target.clone(), follower.slots, follower.replaces).await?;
+    let is_foreign = |text: String| !text.is_empty() && Position::parse(&text).is_none();
+    ensure!(
+        follower.replaces
+            || !follower
+                .slots
+                .iter()
+                .map(|it| writer.position(it))
+                .any(is_foreign),
+        "the cluster has the copy of a `scatterback mirror`. With --replace, that is deleted"
+    );
     if duties::undo_switch(follower, &writer).await? {
         return Ok(true);
     }
@@ -196,21 +206,6 @@ async fn follow_until_switch(follower: &Follower, target: &Store) -> anyhow::Res
             Err(error)
         }
     }
-}
-
-async fn promote(target: &Store, slots: SlotRange) -> anyhow::Result<()> {
-    // It deletes nothing, so no other keys stand in its way.
-    let writer = Writer::open(target.clone(), slots, true).await?;
-    let lacking = slots
-        .iter()
-        .filter(|&it| writer.position(it).is_empty())
-        .count();
-    if lacking > 0 {
-        tracing::warn!(
-            "{lacking} slots were not following the source, and may lack keys or parts of them"
-        );
-    }
-    duties::promote(&writer).await
 }
 
 /// Names what the client would only wait for. Returns what it would mean if that still found no map.
@@ -267,6 +262,7 @@ impl Follower {
         let source = Store::connect(&[from.host], options.clone())
             .await
             .context(hint)?;
+        source.ensure_original(flags.slots).await?;
         Ok(Follower {
             source,
             options,

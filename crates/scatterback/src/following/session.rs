@@ -1,14 +1,14 @@
 //! Following one master for a fixed set of slots: finding which of them can go on from their positions, and copying
 //! the others.
 
-use super::effects::LibraryChange;
+use super::Follower;
 use super::marks::Marks;
 use super::position::{Point, Position, resumable};
 use super::replica::{History, Master, Snapshot, passing};
 use super::stream::Applier;
 use super::survey::{each_record, survey};
-use super::{Follower, libraries};
 use crate::copying::Writer;
+use crate::copying::libraries::{self, LibraryChange};
 use anyhow::{Context, ensure};
 use scatterback_client::Slot;
 use scatterback_rdb::file::Record;
@@ -129,8 +129,7 @@ impl Session<'_> {
             true => LibraryChange::LoadOnly(survey.libraries),
             false => LibraryChange::Load(survey.libraries),
         };
-        self.writer.ensure_ours(follower.slots.first).await?;
-        libraries::apply(self.writer.store(), change, follower.replaces).await?;
+        libraries::apply(self.writer, change).await?;
         self.writer.clear(slots, "").await?;
         let put = async |record: Record<'_>| match record {
             Record::Key(record) => self.writer.put(record).await,

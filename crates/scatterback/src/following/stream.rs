@@ -1,11 +1,11 @@
 //! Turns a master's stream into changes for the writer.
 
 use super::effects::{self, Effect, Write};
-use super::libraries;
 use super::position::{Point, Position};
 use super::replica::TICK;
 use super::session::Session;
 use crate::copying::Change;
+use crate::copying::libraries;
 use anyhow::{Context, anyhow};
 use futures_util::FutureExt;
 use scatterback_client::Slot;
@@ -142,10 +142,7 @@ impl<'s> Applier<'s> {
             Effect::Multi => self.is_in_transaction = true,
             Effect::Exec => self.is_in_transaction = false,
             Effect::Clear(ranges) => Box::pin(self.clear(&ranges)).await?,
-            Effect::Libraries(change) => {
-                Box::pin(self.session.writer.ensure_ours(follower.slots.first)).await?;
-                Box::pin(libraries::apply(writer.store(), change, follower.replaces)).await?
-            }
+            Effect::Libraries(change) => Box::pin(libraries::apply(writer, change)).await?,
             Effect::Writes(writes) => {
                 for write in writes {
                     self.gather(write).await?;

@@ -1,6 +1,6 @@
-//! `--compare` and `--switch`, on the side that asks. It chooses the horizons, and decides that the switch has happened.
+//! `--switch`, on the side that asks. It chooses the horizons, and decides that the switch has happened.
 
-use super::requests::{Asker, Counts, Task};
+use crate::copying::requests::{Asker, Task, report};
 use crate::copying::{Store, stage};
 use anyhow::{Context, ensure};
 use scatterback_protocol::SlotRange;
@@ -13,12 +13,6 @@ const QUICK_ROUND: Duration = Duration::from_millis(250);
 /// nearer it is, the fewer deadlines are left for the last round.
 const MARGIN_FIRST: Duration = Duration::from_secs(60);
 const MARGIN_MIN: Duration = Duration::from_secs(2);
-
-pub async fn compare(target: &Store, slots: SlotRange) -> anyhow::Result<()> {
-    let ask = async |asker: &mut Asker| asker.ask(Task::Compare).await;
-    report(&Asker::with(target, slots, ask).await?);
-    Ok(())
-}
 
 pub async fn switch(target: &Store, slots: SlotRange) -> anyhow::Result<()> {
     let switch = async |asker: &mut Asker| {
@@ -34,7 +28,7 @@ pub async fn switch(target: &Store, slots: SlotRange) -> anyhow::Result<()> {
         );
         Ok(stopped)
     };
-    let stopped = Asker::with(target, slots, switch).await;
+    let stopped = Asker::with("follow", target, slots, switch).await;
     let seconds = stopped
         .context("nothing was switched")?
         .elapsed()
@@ -66,17 +60,4 @@ async fn release_most(
         }
     }
     Ok(())
-}
-
-fn report(answers: &[(SlotRange, Counts)]) {
-    let sum = |of: fn(&Counts) -> u64| answers.iter().map(|it| of(&it.1)).sum::<u64>();
-    println!(
-        "All {} keys are the same on both sides.",
-        sum(|it| it.compared)
-    );
-    if let outlined @ 1.. = sum(|it| it.outlined) {
-        println!(
-            "{outlined} of them are too large to be read whole, so only their lengths and deadlines were compared."
-        );
-    }
 }

@@ -24,6 +24,8 @@ use tokio::net::TcpSocket;
 /// How long a start may go without any progress.
 const START_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// The coordinators come last, so that a restarted cluster is recovered onto all its nodes.
+const START_ORDER: [Role; 3] = [Role::Store, Role::Node, Role::Coordinator];
 
 /// Dropping it kills its processes.
 pub struct Cluster {
@@ -97,8 +99,8 @@ impl Cluster {
             children: BTreeMap::new(),
             admin,
         };
-        // The coordinators come last, so that a restarted cluster is recovered onto all its nodes.
-        for role in [Role::Store, Role::Node, Role::Coordinator] {
+        let is_crowd = cluster.processes.iter().any(Process::yields);
+        for role in START_ORDER {
             for process in cluster
                 .processes
                 .iter_mut()
@@ -107,7 +109,7 @@ impl Cluster {
                 make_private_dir(&process.data_dir)?;
                 cluster
                     .children
-                    .insert(process.name.clone(), process.spawn()?);
+                    .insert(process.name.clone(), process.spawn_among(is_crowd)?);
             }
         }
         write_processes(&cluster.dir, &cluster.processes)?;
@@ -157,24 +159,57 @@ impl Cluster {
             make_private_dir(&node.data_dir)?;
             self.restart(&node.name)?;
         }
+        let nodes = self.processes[added.clone()].to_vec();
+        self.await_joins(&nodes, &BTreeSet::new())?;
+        Ok(&self.processes[added])
+    }
+
+    /// Starts the processes that have ended, waits until the nodes among them have joined, and returns their names.
+    pub fn revive(&mut self) -> anyhow::Result<Vec<String>> {
+        let mut ended = Vec::new();
+        for role in START_ORDER {
+            for process in self.processes.iter().filter(|it| it.role == role) {
+                if find_running(std::slice::from_ref(process))?.is_empty() {
+                    ended.push(process.clone());
+                }
+            }
+        }
+        check_ports(&ended)?;
+        // The coordinator may not have noticed the deaths yet.
+        let earlier = (self.admin.status(Duration::ZERO)).map_or(Vec::new(), |it| it.nodes);
+        let earlier = BTreeSet::from_iter(earlier.iter().map(|it| it.member.log));
+        for process in &ended {
+            make_private_dir(&process.data_dir)?;
+            self.restart(&process.name)?;
+        }
+        if !ended.is_empty() {
+            self.await_joins(&ended, &earlier)?;
+        }
+        Ok(Vec::from_iter(ended.into_iter().map(|it| it.name)))
+    }
+
+    /// Waits until each node among these has a log that is not one of the `earlier`.
+    fn await_joins(&mut self, all: &[Process], earlier: &BTreeSet<LogId>) -> anyhow::Result<()> {
         let began = Instant::now();
         loop {
-            let status = self.status()?;
-            let joined = status.nodes.iter().filter(|node| node.health.is_some());
-            let joined: BTreeSet<_> = joined.map(|node| &node.member.profile.name).collect();
-            if self.processes[added.clone()]
-                .iter()
-                .all(|node| joined.contains(&node.name))
-            {
-                return Ok(&self.processes[added]);
-            } else if let Some(death) = self.unasked_death() {
+            if let Some(death) = self.unasked_death() {
                 bail!(death);
             }
-            let logs = self.dir.join("logs");
+            let status = self.admin.status(Duration::ZERO);
+            let has_joined = |node: &Process| {
+                let mut known = status.iter().flat_map(|it| &it.nodes);
+                known.any(|it| {
+                    let is_new = it.health.is_some() && !earlier.contains(&it.member.log);
+                    it.member.profile.name == node.name && it.member.up && is_new
+                })
+            };
+            if status.is_ok() && all.iter().all(|it| it.role != Role::Node || has_joined(it)) {
+                return Ok(());
+            }
             ensure!(
                 began.elapsed() < START_TIMEOUT,
-                "the new nodes do not join: see {}",
-                logs.display()
+                "the nodes that were started do not join: see `scatterback status --dir {}`",
+                self.dir.display()
             );
             std::thread::sleep(POLL_INTERVAL);
         }
@@ -368,13 +403,14 @@ impl Cluster {
     /// Starts a process that was killed, on whatever its folder now holds.
     pub fn restart(&mut self, name: &str) -> anyhow::Result<()> {
         ensure!(!self.children.contains_key(name), "{name} is still running");
+        let is_crowd = self.processes.iter().any(Process::yields);
         let process = self
             .processes
             .iter_mut()
             .find(|process| process.name == name);
         let child = process
             .with_context(|| format!("there is no {name}"))?
-            .spawn()?;
+            .spawn_among(is_crowd)?;
         self.children.insert(name.into(), child);
         write_processes(&self.dir, &self.processes)
     }

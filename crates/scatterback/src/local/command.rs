@@ -2,7 +2,8 @@
 
 use super::cluster::saved_settings;
 use super::{
-    Cluster, Credentials, DEFAULT_DIR, Progress, Role, Settings, StoreKind, monitoring, proxy,
+    Cluster, Credentials, DEFAULT_DIR, Process, Progress, Role, Settings, StoreKind, monitoring,
+    proxy,
 };
 use crate::flags::{self, Durability};
 use anyhow::ensure;
@@ -19,7 +20,8 @@ use std::time::{Duration, Instant};
 
 #[derive(Subcommand)]
 pub enum Command {
-    /// Start a cluster, or bring back a stopped one with its data and its settings
+    /// Start a cluster, or bring back a stopped one with its data and its settings. In a running
+    /// one, start the processes that have ended
     Up(Up),
     /// Add nodes to a running cluster. Slots then move to them by themselves
     Add {
@@ -148,6 +150,11 @@ impl Command {
 
 impl Up {
     fn run(self) -> anyhow::Result<()> {
+        if let Ok(mut cluster) = Cluster::attach(&self.dir) {
+            let revived = self.revive(&mut cluster);
+            cluster.detach();
+            return revived;
+        }
         let interrupted = Arc::new(AtomicBool::new(false));
         for signal in [SIGINT, SIGTERM, SIGHUP] {
             signal_hook::flag::register(signal, interrupted.clone())?;
@@ -209,6 +216,27 @@ impl Up {
             return Ok(());
         }
         attend(cluster, is_interrupted)
+    }
+
+    /// The processes that come back keep their command lines, so no setting can change.
+    fn revive(&self, cluster: &mut Cluster) -> anyhow::Result<()> {
+        let saved = cluster.settings().clone();
+        let wanted = Settings {
+            feature_level_max: (self.feature_level_max.map(|it| it.0)).or(saved.feature_level_max),
+            allow_flush: self.allow_flush || saved.allow_flush,
+            ..self.settings(saved.clone())
+        };
+        let stop = format!("`scatterback local down{}` stops it", self.dir_flag());
+        let dir = cluster.dir().display().to_string();
+        ensure!(
+            wanted == saved,
+            "a cluster is running in {dir}, with other settings: leave the flags out to start what has ended, or {stop}"
+        );
+        ensure!(
+            revive(cluster)? > 0,
+            "a cluster is running in {dir}: {stop}"
+        );
+        Ok(())
     }
 
     /// Starts the proxy and prepares for Prometheus. Returns the proxy's address.
@@ -327,7 +355,10 @@ impl Up {
 fn attend(mut cluster: Cluster, is_interrupted: impl Fn() -> bool) -> anyhow::Result<()> {
     while !is_interrupted() && !cluster.has_ended() {
         match cluster.unasked_death() {
-            Some(death) => eprintln!("{death}"),
+            Some(death) => eprintln!(
+                "{death}. `scatterback local up --dir {}` starts whatever has ended",
+                cluster.dir().display()
+            ),
             None => std::thread::sleep(Duration::from_millis(100)),
         }
     }
@@ -348,6 +379,14 @@ fn add(dir: &Path, count: usize) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Starts whatever has ended, and returns how many processes that is.
+fn revive(cluster: &mut Cluster) -> anyhow::Result<usize> {
+    let mut names = cluster.revive()?;
+    names.extend(proxy::revive(cluster.dir())?);
+    (names.iter()).for_each(|name| println!("{name} had ended, and is running again."));
+    Ok(names.len())
+}
+
 fn restart(dir: &Path) -> anyhow::Result<()> {
     let (mut cluster, program) = (Cluster::attach(dir)?, std::env::current_exe()?);
     let processes = proxy::with_proxy(dir, cluster.processes().to_vec());
@@ -355,7 +394,8 @@ fn restart(dir: &Path) -> anyhow::Result<()> {
     let mut in_order = [Role::Coordinator, Role::Node, Role::Proxy]
         .into_iter()
         .flat_map(with);
-    let rolled = in_order.try_for_each(|process| {
+    let revived = revive(&mut cluster);
+    let roll = |process: &Process| {
         let began = Instant::now();
         match process.role {
             Role::Proxy => proxy::restart(dir, process.clone(), &program)?,
@@ -367,7 +407,8 @@ fn restart(dir: &Path) -> anyhow::Result<()> {
             began.elapsed()
         );
         Ok(())
-    });
+    };
+    let rolled = revived.and_then(|_| in_order.try_for_each(roll));
     // After an error too, or the processes that it has started would end with it.
     cluster.detach();
     rolled

@@ -10,6 +10,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 use scatterback_protocol::Addr;
 use scatterback_runtime::admin::Admin;
+use scatterback_runtime::crowding;
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
 use std::os::fd::OwnedFd;
@@ -238,7 +239,16 @@ impl Process {
         is_other.then_some(home)
     }
 
+    pub(super) fn yields(&self) -> bool {
+        self.argv.iter().any(|it| it == "--yield-cpu")
+    }
+
     pub fn spawn(&mut self) -> anyhow::Result<Child> {
+        self.spawn_among(false)
+    }
+
+    /// It `is_in_crowd` if its cluster's nodes yield.
+    pub(super) fn spawn_among(&mut self, is_in_crowd: bool) -> anyhow::Result<Child> {
         let log = File::options()
             .create(true)
             .append(true)
@@ -260,15 +270,19 @@ impl Process {
                 command.env_remove(name);
             }
         }
-        if self.argv.iter().any(|it| it == "--yield-cpu") {
+        if self.yields() {
             // The pages are shared, and are more easily joined before a thousand processes have them.
             static JOINED: std::sync::Once = std::sync::Once::new();
-            JOINED.call_once(scatterback_runtime::crowding::map_code_in_huge_pages);
-            scatterback_runtime::crowding::use_fixed_addresses(&mut command);
+            JOINED.call_once(crowding::map_code_in_huge_pages);
+            crowding::use_fixed_addresses(&mut command);
         }
         // Ctrl-C must reach only us, so that the cluster stops in the right order.
+        match self.role {
+            // A recovery must not wait behind a crowd of nodes (journal/crowded-machine.md).
+            Role::Coordinator if is_in_crowd => crowding::stand_apart(&mut command),
+            _ => _ = command.process_group(0),
+        }
         let child = command
-            .process_group(0)
             .spawn()
             .with_context(|| format!("cannot start {}", self.name))?;
         self.pid = child.id();

@@ -82,6 +82,16 @@ pub fn restart(dir: &Path, mut proxy: Process, program: &Path) -> Result<()> {
     launch(dir, proxy)
 }
 
+/// Starts it again if it has ended, and then returns its name.
+pub fn revive(dir: &Path) -> Result<Option<String>> {
+    match &with_proxy(dir, Vec::new())[..] {
+        all @ [proxy] if find_running(all)?.is_empty() => {
+            launch(dir, proxy.clone()).map(|()| Some(proxy.name.clone()))
+        }
+        _ => Ok(None),
+    }
+}
+
 fn launch(dir: &Path, mut proxy: Process) -> Result<()> {
     write_json(&dir.join("proxy.json"), &proxy)?;
     let (mut child, began) = (proxy.spawn()?, Instant::now());

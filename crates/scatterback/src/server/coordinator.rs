@@ -121,7 +121,7 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
     let tls = common.peer_tls()?;
     let mut driver = driver
         .with_datagrams(common.peer_addr, addr, tls.as_ref())
-        .with_pulse(common.peer_addr, addr, tls.as_ref())
+        .with_pulse((common.peer_addr, addr), tls.as_ref(), false)
         .with_tls(tls.clone(), None);
     let site = flags.page.start(common, addr, tls)?;
     let snapshot = |it: &mut Coordinator| (it.status(), it.store_status());

@@ -2,7 +2,7 @@
 
 mod container;
 pub mod coordinator;
-mod monitor;
+pub(crate) mod monitor;
 pub mod node;
 mod page;
 pub mod proxy;

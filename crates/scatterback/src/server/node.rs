@@ -148,7 +148,7 @@ pub struct Flags {
     // A node that is woken then pushes no client or coordinator off its core, and it sends no pulses, which among 1,000
     // nodes on 32 cores take a tenth of the machine. It is off because a silent node is then missed after 350 ms and not
     // 50, and because its requests wait behind any other busy process. Turn it on only where nodes far outnumber cores,
-    // as `local up` does (journal/upkeep.md, journal/pulse.md, journal/bugs/thousand-on-one-machine.md).
+    // as `local up` does (journal/crowded-machine.md, journal/upkeep.md, journal/pulse.md).
     #[arg(long)]
     yield_cpu: bool,
     /// While the machine is busy, let messages gather for this long before each turn. This is for test
@@ -243,7 +243,6 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
     } else {
         watcher::start(common, &flags.data_dir, &flags.coordinators)
     };
-    let yielding = flags.yield_cpu.then(Yielding::begin);
     if flags.yield_cpu {
         crowding::map_code_in_huge_pages();
     } else {
@@ -372,13 +371,15 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         .with_tls(peer_tls.clone(), client_tls)
         .with_spinning(spinning)
         .with_nap(flags.nap)
-        .with_yielding(yielding, Node::is_restoring)
-        .with_page_worker(!flags.yield_cpu);
-    // Among a thousand nodes on one machine, even slow pulses take a tenth of the cores
-    // (journal/pulse.md).
-    if !flags.yield_cpu {
-        driver = driver.with_pulse(listen, addr, peer_tls.as_ref());
-    }
+        .with_page_worker(!flags.yield_cpu)
+        // Among a thousand nodes on one machine, even slow pulses take a tenth of the cores (journal/pulse.md).
+        .with_pulse((listen, addr), peer_tls.as_ref(), flags.yield_cpu)
+        .with_yielding(
+            flags
+                .yield_cpu
+                .then(|| Yielding::begin(profile.client_addr)),
+            Node::is_restoring,
+        );
     common.monitor.start(
         common.tls_dir.clone(),
         &mut driver,

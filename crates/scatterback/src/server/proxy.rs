@@ -180,7 +180,7 @@ async fn serve(flags: &Flags, config: Config) -> Result<()> {
 /// Keeps the thread polling its sockets in place of sleeping, by the same rule as a node's. It also does so while a read
 /// is under way, whose reply and three witnesses' answers could each wake it.
 async fn stay_awake(proxy: Rc<Proxy>) {
-    let (mut spin, mut cores) = (Spin::new(Cores::new()), Cores::new());
+    let (mut spin, mut cores) = (Spin::new(Cores::nearly_all()), Cores::nearly_all());
     loop {
         let began = clock::now();
         let until = spin.until(began);

@@ -20,11 +20,11 @@ use tempfile::{SpooledTempFile, spooled_tempfile_in};
 const IN_MEMORY_BYTES_MAX: usize = 64 << 20;
 
 /// All keys of a slot, as an RDB file has them.
-pub struct Converted {
+pub struct Converted<W = BufWriter<SpooledTempFile>> {
     /// The RDB version that its records need.
     pub version: u16,
     dialect: Dialect,
-    pub records: BufWriter<SpooledTempFile>,
+    pub records: W,
     pub keys: u64,
     /// How many keys are left out, since an accepted loss may have torn them.
     pub withheld: u64,
@@ -41,36 +41,47 @@ pub fn convert(
 ) -> anyhow::Result<Converted> {
     changes.map_or(Ok(()), |it| it.read(|all| patch.add_changes(all)))?;
     let records = BufWriter::new(spooled_tempfile_in(IN_MEMORY_BYTES_MAX, &flags.to));
-    let mut converted = Converted {
-        records,
-        keys: 0,
-        version: 0,
-        dialect: flags.server.dialect(),
-        withheld: 0,
-        is_scarred: false,
-    };
-    copy.read(|copy| {
+    let mut converted = Converted::new(records, flags.server.dialect());
+    copy.read(|copy| converted.add_all(patch.apply(copy), calendar))??;
+    Ok(converted)
+}
+
+impl<W: Write> Converted<W> {
+    pub fn new(records: W, dialect: Dialect) -> Converted<W> {
+        Converted {
+            records,
+            keys: 0,
+            version: 0,
+            dialect,
+            withheld: 0,
+            is_scarred: false,
+        }
+    }
+
+    /// Takes all of a slot, as [`Patch::apply`] gives it.
+    pub fn add_all<'e>(
+        &mut self,
+        entries: impl Iterator<Item = Result<Entry<'e>, &'e [u8]>>,
+        calendar: Calendar,
+    ) -> anyhow::Result<()> {
         let (mut pages, mut roots) = (CapturedPages::default(), Vec::new());
-        for entry in patch.apply(copy) {
+        for entry in entries {
             let Ok(entry) = entry else {
-                converted.withheld += 1;
+                self.withheld += 1;
                 continue;
             };
             match entry.kind {
                 Kind::Page => pages.add(entry),
-                Kind::Scar => (pages.is_scarred, converted.is_scarred) = (true, true),
+                Kind::Scar => (pages.is_scarred, self.is_scarred) = (true, true),
                 Kind::Root => roots.push(entry),
-                _ => converted.add(entry, &pages, calendar)?,
+                _ => self.add(entry, &pages, calendar)?,
             }
         }
         roots
             .into_iter()
-            .try_for_each(|it| converted.add(it, &pages, calendar))
-    })??;
-    Ok(converted)
-}
+            .try_for_each(|it| self.add(it, &pages, calendar))
+    }
 
-impl Converted {
     fn add(
         &mut self,
         entry: Entry,

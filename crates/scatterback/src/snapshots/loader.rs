@@ -260,7 +260,7 @@ impl Loader {
             Value::Stream(it) if !it.groups.is_empty() => it,
             _ => return self.add_elements(staging, value).await,
         };
-        let parts = groups::take_apart(staging.as_bytes(), stream.clone());
+        let parts = groups::take_apart(staging.as_bytes(), stream.clone(), true);
         let restore = Command::write("RESTORE", staging).number(STAGING_LIFE_MS);
         self.client.call(restore.arg(parts.groups)).await?;
         self.add_elements(staging, &parts.entries).await?;
@@ -551,7 +551,7 @@ pub fn is_torn(answer: Result<Reply, Error>) -> Result<bool, Error> {
     }
 }
 
-fn has_code(error: &Error, code: &str) -> bool {
+pub fn has_code(error: &Error, code: &str) -> bool {
     matches!(error, Error::Server(why) if why.split(' ').next() == Some(code))
 }
 

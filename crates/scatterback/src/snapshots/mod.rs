@@ -19,7 +19,7 @@
 //! | `loader` | writing one key, in several steps if it is large |
 //! | `torn` | `torn`: the keys that are refused since an accepted loss |
 
-mod converter;
+pub(crate) mod converter;
 pub(crate) mod functions;
 mod gather;
 mod lanes;
@@ -29,7 +29,7 @@ pub(crate) mod loader;
 mod manifest;
 mod meeting;
 mod patient;
-mod pile;
+pub(crate) mod pile;
 pub mod restore;
 mod shutter;
 pub(crate) mod slot_reader;
@@ -85,7 +85,7 @@ impl ClusterFlags {
 }
 
 /// It is drawn only on a terminal.
-fn progress_bar(length: u64, template: &str) -> anyhow::Result<ProgressBar> {
+pub(crate) fn progress_bar(length: u64, template: &str) -> anyhow::Result<ProgressBar> {
     Ok(ProgressBar::new(length).with_style(ProgressStyle::with_template(template)?))
 }
 

@@ -29,28 +29,28 @@ const MISFITS_SHOWN_MAX: u64 = 50;
 #[derive(Args)]
 pub struct Flags {
     #[command(flatten)]
-    cluster: ClusterFlags,
-    /// The folder of a whole snapshot, RDB files, folders of RDB files, or - for the standard input
+    pub(crate) cluster: ClusterFlags,
+    /// The folder of a whole snapshot or of an archive, RDB files, folders of RDB files, or - for the standard input
     #[arg(required = true, value_name = "FOLDER_OR_RDB_FILE")]
-    paths: Vec<PathBuf>,
+    pub(crate) paths: Vec<PathBuf>,
     /// Load only the keys that match, as in SCAN
     #[arg(long = "match", value_name = "PATTERN")]
-    pattern: Option<OsString>,
+    pub(crate) pattern: Option<OsString>,
     /// Overwrite keys that exist. Otherwise they are left as they are
     #[arg(long)]
-    replace: bool,
+    pub(crate) replace: bool,
     /// Load only the keys that get -TORN since an accepted loss, and overwrite them
     #[arg(long, conflicts_with = "replace")]
-    torn: bool,
+    pub(crate) torn: bool,
     /// Load the rest even if the cluster cannot hold some keys
     #[arg(long)]
     skip_unsupported: bool,
     /// Load parts of a snapshot that were not taken together, although they may hold halves of requests across slots
     #[arg(long)]
     allow_mixed_cuts: bool,
-    /// Only check the files. Without --cluster, that assumes the default limits
+    /// Only check the files, and with --at list the keys that would change. Without --cluster, that assumes the default limits
     #[arg(long)]
-    dry_run: bool,
+    pub(crate) dry_run: bool,
 }
 
 /// Decides which records are loaded.
@@ -253,7 +253,7 @@ fn open_all(paths: &[PathBuf]) -> anyhow::Result<Vec<(Source, Mmap)>> {
     Ok(files)
 }
 
-fn map(file: &File) -> std::io::Result<Mmap> {
+pub(crate) fn map(file: &File) -> std::io::Result<Mmap> {
     // SAFETY: the file must not change while it is mapped. Redis and `snapshot` both write
     // a new file and rename it, so only an operator's mistake could do that.
     #[expect(unsafe_code, reason = "a file can be far larger than the memory")]

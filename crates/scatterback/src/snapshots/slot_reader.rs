@@ -64,25 +64,29 @@ impl SlotReader {
                 pile.add(entries)
                     .with_context(|| format!("cannot write to {}", path.display()))
             };
-            match self.try_to_read(slot, dropped == 0, keep).await {
+            match self.try_to_read(slot, "RAW", dropped == 0, keep).await {
                 Err(error) if is_answer(&error, "NOCAPTURE") => sleep(PAUSE_BEFORE_RETRY).await,
-                at => {
+                place => {
                     pile.close();
-                    return Ok((pile, at?));
+                    let [Reply::Bytes(at)] = &place?[..] else {
+                        bail!("the reply to CAPTURE names no state")
+                    };
+                    return Ok((pile, decode(at)?));
                 }
             }
         }
         bail!(TOO_RESTLESS)
     }
 
-    /// Shows the entries of one attempt.
+    /// Shows the entries of one attempt. Returns the end of the first reply, which says what state they are of.
     pub async fn try_to_read(
         &self,
         slot: Slot,
+        form: &str,
         is_paced: bool,
         mut keep: impl FnMut(&[u8]) -> anyhow::Result<()>,
-    ) -> anyhow::Result<CopiedAt> {
-        let (mut words, mut copied_at) = ([b"0".to_vec(), b"RAW".to_vec()], None);
+    ) -> anyhow::Result<Vec<Reply>> {
+        let (mut words, mut place) = ([b"0".to_vec(), form.into()], Vec::new());
         loop {
             let parts = match capture(&self.client, slot, &words).await? {
                 Reply::Array(parts) => parts,
@@ -97,9 +101,7 @@ impl SlotReader {
             else {
                 bail!("the reply to CAPTURE has an unknown form")
             };
-            if let [Reply::Bytes(at)] = rest {
-                copied_at = Some(decode(at)?);
-            }
+            place.extend_from_slice(rest);
             keep(entries)?;
             (self.small_slots).update(|it| if cursor == b"0" { it + 1 } else { 0 });
             // The node can keep only so many overwritten values for us.
@@ -107,9 +109,9 @@ impl SlotReader {
                 self.pace(entries.len()).await;
             }
             if cursor == b"0" {
-                return copied_at.context("the reply to CAPTURE names no state");
+                return Ok(place);
             }
-            words[0].clone_from(cursor);
+            words = [cursor.clone(), b"RAW".into()];
         }
     }
 
@@ -149,6 +151,6 @@ pub async fn capture(
     }
 }
 
-fn is_answer(error: &anyhow::Error, start: &str) -> bool {
+pub fn is_answer(error: &anyhow::Error, start: &str) -> bool {
     matches!(error.downcast_ref(), Some(Error::Server(why)) if why.starts_with(start))
 }

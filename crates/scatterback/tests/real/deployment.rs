@@ -227,7 +227,7 @@ fn a_generated_cluster_runs_and_takes_new_users_and_authorities_without_a_restar
     site.await_line("kv1", "node", "cannot reload the users", 1);
     site.directly("newcomer");
 
-    // The authorities are replaced in three rounds, as docs/operating.md says.
+    // The authorities are replaced in three rounds, as docs/security.md says.
     let stolen = site.path("tls/operator-me");
     let mut thief = site.call_coordinator(&stolen);
     assert!(is_answered(&mut thief));

@@ -1,13 +1,19 @@
 //! Tests that start the real program. They need no privileges, and may run beside each other.
 
+mod acl;
 mod apart;
+mod archives;
 mod browser;
+mod churn;
 mod confirmations;
 mod damaged_memory;
+mod delays;
 mod deployment;
+mod diagnosing;
 mod differential;
 mod examples;
 mod faults;
+mod feed;
 mod fixture;
 mod fleet;
 mod following;
@@ -15,6 +21,7 @@ mod hanging_up;
 mod harness;
 mod intruders;
 mod members;
+mod mirrors;
 mod monitoring;
 mod narrow_links;
 mod operations;
@@ -26,6 +33,7 @@ mod proxy;
 mod pulses;
 mod restored_functions;
 mod restoring;
+mod running;
 mod rust_client;
 mod rust_giving_up;
 mod secure;

@@ -251,3 +251,40 @@ fn a_limit_of_0_keeps_memory_out_of_a_core_dump_that_is_made_all_the_same() {
         "{output:?}"
     );
 }
+
+#[test]
+fn up_and_restart_bring_back_what_was_killed_while_the_rest_runs_on() {
+    let home = Home::new();
+    let port = home.ports.first;
+    let start = format!("local up --detach --nodes 5 --failure-timeout 1s --base-port {port}");
+    assert_eq!(home.run(&start, "").0, 0);
+    let kill = |name: &str| {
+        let process = processes(&home).into_iter().find(|it| it.name == name);
+        let process = process.unwrap();
+        kill_process(Pid::from_raw(process.pid as i32).unwrap(), Signal::KILL).unwrap();
+        eventually("it has ended", || {
+            (!is_listening(&process)).then_some(()).ok_or(name)
+        });
+    };
+    let nodes_up = || {
+        let status: serde_json::Value =
+            serde_json::from_str(&home.run("status --json", "").1).unwrap();
+        let nodes = status["nodes"].as_array().unwrap().iter();
+        nodes.filter(|it| it["member"]["up"] == true).count()
+    };
+    let pids = || Vec::from_iter(processes(&home).iter().map(|it| it.pid));
+    let before = pids();
+    kill("node-1");
+    kill("coordinator-2");
+    assert_one_line(home.run("local up --memory 1GiB", ""), "other settings");
+    let (code, text) = home.run(&start, "");
+    assert!(code == 0 && text.contains("node-1 had ended"), "{text}");
+    let changed = pids().into_iter().zip(before).filter(|it| it.0 != it.1);
+    assert_eq!((changed.count(), nodes_up()), (2, 5));
+
+    kill("node-3");
+    let (code, text) = home.run("local restart", "");
+    assert!(code == 0 && text.contains("node-3 had ended"), "{text}");
+    assert_eq!(nodes_up(), 5);
+    assert_eq!(home.run("local down", "").0, 0);
+}

@@ -587,7 +587,7 @@ fn run_bank(addrs: &[SocketAddr], transfers: &AtomicU64, is_over: &AtomicBool) {
 }
 
 /// Each trade moves a coin from a string to a large hash, and counts itself, in three slots.
-fn run_market(addrs: &[SocketAddr], trades: &AtomicU64, is_over: &AtomicBool) {
+pub fn run_market(addrs: &[SocketAddr], trades: &AtomicU64, is_over: &AtomicBool) {
     with_client(addrs, async |client| {
         let trader = async |name: u64| {
             let mut random = fastrand::Rng::with_seed(name);

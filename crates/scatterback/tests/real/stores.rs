@@ -498,7 +498,7 @@ fn a_lone_disk_is_believed_only_on_an_operators_word() {
     }
 }
 
-/// This is the limit `store-loses-a-commit` of docs/guarantees.md, and the remedy that
+/// This is the limit `store-loses-a-commit` of docs/limits.md, and the remedy that
 /// docs/runbook.md gives for it.
 #[test]
 fn a_store_that_has_gone_back_is_restored_from_a_log_that_was_set_aside() {

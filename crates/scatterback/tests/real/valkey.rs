@@ -33,22 +33,8 @@ impl Valkey {
         if let Some(file) = rdb_file {
             fs::copy(file, dir.path().join("dump.rdb")).unwrap();
         }
-        let (port, addr) = (ports.first, ([127, 0, 0, 1], ports.first).into());
-        let process = Command::new(valkey_server())
-            .args(["--bind", "127.0.0.1", "--save", ""])
-            .args(["--port", &port.to_string()])
-            .args(["--cluster-port", &(port + 1).to_string()])
-            .args(["--sanitize-dump-payload", "yes"])
-            .args(["--repl-diskless-sync-delay", "0"])
-            .args(settings.split_whitespace())
-            .current_dir(&dir)
-            .stdout(Stdio::null())
-            .spawn()
-            .expect("scripts/install installs Valkey, or VALKEY_SERVER names it");
-        let connection = eventually("Valkey has loaded its file", || {
-            let mut connection = connect(addr, Duration::from_secs(30))?;
-            cmd("DBSIZE").exec(&mut connection).map(|()| connection)
-        });
+        let addr = ([127, 0, 0, 1], ports.first).into();
+        let (process, connection) = launch(addr, dir.path(), settings);
         Valkey {
             process,
             addr,
@@ -56,6 +42,12 @@ impl Valkey {
             dir,
             _ports: ports,
         }
+    }
+
+    /// Kills it, and starts it again with whatever it has last saved.
+    pub fn restart(&mut self) {
+        self.kill();
+        (self.process, self.connection) = launch(self.addr, self.dir.path(), "");
     }
 
     pub fn read(&mut self) -> Data {
@@ -66,6 +58,26 @@ impl Valkey {
     pub fn kill(&mut self) {
         drop(self.process.kill().and_then(|()| self.process.wait()));
     }
+}
+
+fn launch(addr: SocketAddr, dir: &Path, settings: &str) -> (Child, redis::Connection) {
+    let port = addr.port();
+    let process = Command::new(valkey_server())
+        .args(["--bind", "127.0.0.1", "--save", ""])
+        .args(["--port", &port.to_string()])
+        .args(["--cluster-port", &(port + 1).to_string()])
+        .args(["--sanitize-dump-payload", "yes"])
+        .args(["--repl-diskless-sync-delay", "0"])
+        .args(settings.split_whitespace())
+        .current_dir(dir)
+        .stdout(Stdio::null())
+        .spawn()
+        .expect("scripts/install installs Valkey, or VALKEY_SERVER names it");
+    let connection = eventually("Valkey has loaded its file", || {
+        let mut connection = connect(addr, Duration::from_secs(30))?;
+        cmd("DBSIZE").exec(&mut connection).map(|()| connection)
+    });
+    (process, connection)
 }
 
 impl Drop for Valkey {

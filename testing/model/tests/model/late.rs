@@ -1,4 +1,4 @@
-use scatterback_model::late::Op::{Add, Delete, FieldA, FieldB, Pop, Set, Trim};
+use scatterback_model::late::Op::{Add, Delete, FieldA, FieldB, FieldC, Pop, Set, Trim};
 use scatterback_model::late::{
     CONNECTED_RUNS, Flaw, Late, NEWER_STAYS, REPEAT_RUNS, RIVAL_IS_REAL, Scene, Twist,
 };
@@ -22,6 +22,7 @@ fn no_abandoned_write_undoes_a_newer_one_and_none_is_dropped_without_a_rival() {
 fn each_flaw_has_a_counterexample_and_so_has_each_stated_limit() {
     use Flaw::*;
     let (sets, pops, fields) = ([Set; 3], [Pop, Add, Add], [FieldA, FieldB, FieldA]);
+    let (sheeted, others) = ([FieldA, FieldA, FieldB], [FieldA, FieldB, FieldC]);
     let (mixed, plain) = ([Set, Delete, Add], Twist::None);
     let (one_door, last_apart, second_apart) = ([0; 3], [0, 0, 1], [0, 1, 0]);
     #[rustfmt::skip]
@@ -33,7 +34,10 @@ fn each_flaw_has_a_counterexample_and_so_has_each_stated_limit() {
         (NoOpLeavesNoDate, mixed, second_apart, plain, NEWER_STAYS),
         (AdditionsAlwaysRun, [Trim, Add, Set], last_apart, plain, NEWER_STAYS),
         (OneDateForAll, [Add, Set, Add], one_door, plain, RIVAL_IS_REAL),
-        (ForgottenFieldsRun, fields, last_apart, plain, NEWER_STAYS),
+        (FieldsHaveNoDates, fields, one_door, plain, RIVAL_IS_REAL),
+        (ForgottenFieldsRun, sheeted, [0, 1, 1], plain, NEWER_STAYS),
+        (ListForgetsEarlierFields, sheeted, [0, 1, 1], plain, NEWER_STAYS),
+        (SheetComesLater, sheeted, [0, 1, 1], plain, NEWER_STAYS),
         (RepeatHasGrace, pops, one_door, plain, NEWER_STAYS),
         (NoOrderAtDoor, sets, one_door, plain, RIVAL_IS_REAL),
         (PassAtOnce, mixed, one_door, Twist::HiddenKey, NEWER_STAYS),
@@ -45,7 +49,7 @@ fn each_flaw_has_a_counterexample_and_so_has_each_stated_limit() {
         (OverwriteHasGrace, sets, last_apart, plain, NEWER_STAYS),
         (NoLimitOfGrace, mixed, last_apart, plain, NEWER_STAYS),
         (NoLimitOfUndated, sets, second_apart, Twist::Undated(1), RIVAL_IS_REAL),
-        (NoLimitOfFields, fields, one_door, plain, RIVAL_IS_REAL),
+        (NoLimitOfSweeping, others, [0, 1, 1], plain, RIVAL_IS_REAL),
         (NoLimitOfStoppedClock, sets, last_apart, Twist::ClockStops(1), NEWER_STAYS),
     ];
     for (flaw, ops, doors, twist, property) in cases {

@@ -1,8 +1,11 @@
 //! Exhaustive searches of each model, which must pass as designed and fail with each planted flaw.
 
+mod caches;
 mod clocks;
 mod commits;
 mod convoys;
+mod events;
+mod feed;
 mod fencing;
 mod functions;
 mod jury;
@@ -14,6 +17,7 @@ mod recording;
 mod scars;
 mod steady;
 mod trades;
+mod users;
 mod waiters;
 mod will;
 mod witnesses;

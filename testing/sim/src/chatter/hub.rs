@@ -1,5 +1,6 @@
-//! A proxy with one client for each topic.
+//! A proxy with one client for each topic, or with one for all the topics of keyspace notifications.
 
+use super::onlookers::TOPICS;
 use super::record::Record;
 use super::{Lines, say, topics};
 use crate::clients::Surroundings;
@@ -13,7 +14,7 @@ use scatterback_proxy::feeds::{FeedId, Feeds, Key, News, Outside};
 use scatterback_pubsub::Scope;
 use scatterback_resp::frames;
 use scatterback_resp::reply::Reply;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 pub struct Hub {
@@ -28,6 +29,9 @@ struct State {
     links: BTreeMap<FeedId, (usize, usize)>,
     ears: BTreeMap<Key<()>, usize>,
     lapsed: Option<String>,
+    /// Those of the keyspace notifications that are live, and their client's ear once all are.
+    live: BTreeSet<Key<()>>,
+    onlooker: Option<usize>,
 }
 
 struct Driver<'a, 'w> {
@@ -42,9 +46,12 @@ fn keys() -> impl Iterator<Item = Key<()>> {
 }
 
 impl Hub {
-    pub fn new(around: &mut Surroundings) -> Hub {
+    pub fn new(
+        around: &mut Surroundings,
+        topics: impl Iterator<Item = (Scope, &'static str)>,
+    ) -> Hub {
         let mut feeds = Feeds::default();
-        keys().for_each(|key| feeds.add(&key, around.cx.rng.u64(..)));
+        topics.for_each(|it| feeds.add(&(it.0, it.1.into(), ()), around.cx.rng.u64(..)));
         Hub {
             feeds,
             state: State::default(),
@@ -123,6 +130,20 @@ impl Hub {
     }
 }
 
+impl Driver<'_, '_> {
+    fn report_on_events(&mut self, key: &Key<()>, news: News) {
+        let (state, onlookers) = (&mut *self.state, &mut self.record.onlookers);
+        match news {
+            News::Live => state.live.insert(key.clone()),
+            News::Lapsed => state.live.remove(key),
+            News::Refused(error) => panic!("events were refused: {error}"),
+        };
+        (state.onlooker.take().into_iter()).for_each(|it| onlookers.close(it));
+        state.onlooker =
+            (state.live.len() == TOPICS.len()).then(|| onlookers.open(self.around.cx.now));
+    }
+}
+
 impl Outside<()> for Driver<'_, '_> {
     fn open(&mut self, feed: FeedId, node: Node, (): ()) {
         let id = id_of(node.addr);
@@ -147,13 +168,15 @@ impl Outside<()> for Driver<'_, '_> {
     fn pass_on(&mut self, topic: &Key<()>, items: &[u8]) {
         if let Some(&ear) = self.state.ears.get(topic) {
             self.record.hear(ear, frames::replies(items));
+        } else if let Some(ear) = self.state.onlooker {
+            (self.record.onlookers).hear(ear, &Vec::from_iter(frames::replies(items)));
         }
     }
 
     fn report(&mut self, key: &Key<()>, news: News) {
-        let topic = topics()
-            .find(|it| it.1.as_bytes() == key.1)
-            .expect("a topic");
+        let Some(topic) = topics().find(|it| it.1.as_bytes() == key.1) else {
+            return self.report_on_events(key, news);
+        };
         match news {
             News::Live => {
                 let ear = (self.record).subscribe(

@@ -6,8 +6,10 @@
 //! | `talkers` | the clients that publish or subscribe at a node |
 //! | `hub` | a proxy's subscriptions, which are the real [`scatterback_proxy::feeds`] |
 //! | `record` | every message and who has heard it, and the checks |
+//! | `onlookers` | the same for keyspace notifications |
 
 mod hub;
+mod onlookers;
 mod record;
 mod talkers;
 
@@ -98,6 +100,7 @@ impl Chatter {
             subscriber.act(around, lines, record, self.is_calm);
         }
         (self.hubs.iter_mut()).for_each(|it| it.act(around, lines, record));
+        record.onlookers.act(around, lines, self.is_calm);
         let pause = around.cx.rng.up_to(around.cx.timeout() / 12);
         around.cx.schedule(pause, Event::Chatter);
     }
@@ -123,6 +126,7 @@ impl Chatter {
             for subscriber in &mut self.subscribers {
                 subscriber.receive(around, (lines, record), socket, frame);
             }
+            record.onlookers.receive((around, lines), socket, frame);
             (self.hubs.iter_mut())
                 .for_each(|it| it.receive(around, (lines, record), socket, frame));
         }
@@ -133,7 +137,7 @@ impl Chatter {
         let manners = [Direct, Direct, Ordered, Ordered, Script, Script];
         self.publishers = Vec::from_iter((0..).zip(manners).map(Publisher::new));
         self.subscribers = Vec::from_iter((0..5).map(|_| Subscriber::default()));
-        self.hubs = Vec::from_iter((0..2).map(|_| Hub::new(around)));
+        self.hubs = Vec::from_iter((0..2).map(|_| Hub::new(around, topics())));
         self.tick(around);
     }
 
@@ -153,6 +157,41 @@ pub(crate) fn storm_of_messages(world: &mut World) {
         let duration = world.timeout() * world.rng.u32(8..24);
         Nemesis::new(world).storm(world, duration);
     })
+}
+
+/// Keys are written, traded and left to expire throughout a storm, with keyspace notifications on.
+pub fn storm_of_events(world: &mut World) {
+    world.operator().await_service();
+    let is_on = (0..20).any(|_| {
+        // The node may not have joined yet.
+        world.run_for(world.timeout());
+        let admin = world.listen(0, onlookers::SETTING);
+        world.run_until(world.timeout() * 10, |it| !it.heard(admin).is_empty())
+            && !matches!(world.heard(admin), [resp::Reply::Error(_)])
+    });
+    assert!(is_on, "the setting is never taken");
+    world.with_chatter(|it, around| {
+        it.record.onlookers.start();
+        it.hubs = Vec::from_iter((0..2).map(|_| Hub::new(around, onlookers::TOPICS.into_iter())));
+        it.tick(around);
+    });
+    let duration = world.timeout() * world.rng.u32(8..24);
+    Nemesis::new(world).storm(world, duration);
+    world.end_faults();
+    world.operator().demand_recovery(false);
+    world.run_for(world.timeout() * 4);
+    world.chatter.is_calm = true;
+    // What has been lost is sent again by then, and whoever has missed something is told.
+    world.run_for(world.timeout() * 12);
+    world.with_chatter(|it, around| it.record.onlookers.ping(around));
+    world.run_for(world.timeout() * 2);
+    let onlookers = &world.chatter.record.onlookers;
+    if let Some(missing) = onlookers.first_missing() {
+        Promise::RightAnswers.fail(missing);
+    } else if onlookers.heard() == 0 {
+        Promise::Recovery.fail("no event was ever heard");
+    }
+    world.chatter.has_ended = true;
 }
 
 /// Nodes crash, fall silent or restart, one after another. No subscriber of a proxy may be closed.

@@ -12,6 +12,7 @@ pub struct Record {
     /// Each has its position as its payload.
     messages: Vec<Sent>,
     ears: Vec<Ear>,
+    pub onlookers: super::onlookers::Onlookers,
 }
 
 struct Sent {

@@ -375,6 +375,7 @@ impl<'a> Cluster<'a> {
                         last_inquiry: Default::default(),
                         inquiry: None,
                         postmark: None,
+                        culprits: None,
                         standing,
                         doubt: None,
                         fence: 0,

@@ -3,8 +3,8 @@
 
 use crate::failure::Promise;
 use scatterback_protocol::stamp::GRACE;
-use scatterback_protocol::{Slot, Time};
-use std::collections::BTreeMap;
+use scatterback_protocol::{Slot, SlotRange, Time};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// A key takes no more writes than this, so that its value stays small.
@@ -100,7 +100,12 @@ impl Ledger {
 
     /// Unless the dates of all entries could be had all along, a write may be left out for one that its master cannot rule out.
     /// After a master's hidden pause, or with clocks that differ, so it may for one that is up to the `leeway` earlier.
-    pub fn check(&self, has_dates: bool, leeway: Duration) {
+    ///
+    /// A key that was ever written with one in a `lost` slot may lack writes and their dates, but has none too many.
+    pub fn check(&self, has_dates: bool, leeway: Duration, lost: &[SlotRange]) {
+        let is_lost = |key: usize| lost.iter().any(|it| it.contains(self.keys[key].slot));
+        let struck = self.writes.iter().filter(|it| it.keys().any(is_lost));
+        let struck = BTreeSet::from_iter(struck.flat_map(Write::keys));
         let mut runs = vec![[0; 2]; self.writes.len()];
         let mut orders = Vec::new();
         for (index, key) in self.keys.iter().enumerate() {
@@ -109,28 +114,34 @@ impl Ledger {
             let order = Vec::from_iter(numbers.map(|it| it.expect("only numbers are appended")));
             for (position, &number) in order.iter().enumerate() {
                 runs[number][usize::from(self.writes[number].key != index)] += 1;
-                (order[..position].iter()).for_each(|&ahead| self.check_pair(ahead, number));
+                if !struck.contains(&index) {
+                    (order[..position].iter()).for_each(|&ahead| self.check_pair(ahead, number));
+                }
             }
             orders.push(order);
         }
         for (number, (write, [runs, far_runs])) in self.writes.iter().zip(runs).enumerate() {
+            let is_struck = write.keys().any(|it| struck.contains(&it));
             let allowed = match write.answer {
+                Answer::Done if is_struck => 0..=1,
                 Answer::Done => 1..=1,
                 Answer::InDoubt => 0..=1,
                 Answer::None | Answer::NoEffect | Answer::Late => 0..=0,
             };
-            if !allowed.contains(&runs) || write.far_key.is_some() && far_runs != runs {
+            let is_whole = far_runs == runs || is_struck && allowed.contains(&far_runs);
+            if !allowed.contains(&runs) || write.far_key.is_some() && !is_whole {
                 Promise::RightAnswers.fail(format!(
                     "write {number} ran {runs} and {far_runs} times: {write:?}"
                 ));
             }
-            let keys = [write.key].into_iter().chain(write.far_key);
-            let mut others = keys.flat_map(|it| &orders[it]).map(|&it| &self.writes[it]);
+            let mut others = (write.keys())
+                .flat_map(|it| &orders[it])
+                .map(|&it| &self.writes[it]);
             let is_excused = write.end != End::Open
                 && (!has_dates
                     || !self.was_dated(write.proxy, write.sent)
                     || others.any(|it| it.may_be_rival_of(write, leeway)));
-            if write.answer == Answer::Late && !is_excused {
+            if write.answer == Answer::Late && !is_excused && !is_struck {
                 Promise::Recovery.fail(format!(
                     "write {number} is left out for no later one (rule: no-late-writes): {write:?}"
                 ));
@@ -208,6 +219,10 @@ impl Ledger {
 }
 
 impl Write {
+    fn keys(&self) -> impl Iterator<Item = usize> + use<> {
+        [self.key].into_iter().chain(self.far_key)
+    }
+
     /// For one that has run on a key of the other. A full socket hides when its input was sent.
     fn may_be_rival_of(&self, other: &Write, leeway: Duration) -> bool {
         let is_later = other.sent - self.answered <= leeway.saturating_add(other.earliness)

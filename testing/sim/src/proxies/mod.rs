@@ -143,10 +143,8 @@ pub fn through_proxies(world: &mut World, faults: impl FnOnce(&mut World)) {
     if !world.run_until(world.recovery_timeout(), |it| it.proxies.is_idle()) {
         Promise::Recovery.fail("keys cannot be read through a proxy");
     }
-    if world.observer.losses_accepted == 0 {
-        let (proxies, has_dates) = (&world.proxies.proxies, !world.setup.mixed_builds);
-        let had_gap = Mark::LogIncomplete.hits() > gaps || proxies.iter().any(|it| it.has_met_gap);
-        let leeway = JUST_BEFORE + world.time_lost + world.proxies.ledger.clock_error;
-        world.proxies.ledger.check(has_dates && !had_gap, leeway);
-    }
+    let (proxies, has_dates) = (&world.proxies.proxies, !world.setup.mixed_builds);
+    let had_gap = Mark::LogIncomplete.hits() > gaps || proxies.iter().any(|it| it.has_met_gap);
+    let leeway = JUST_BEFORE + world.time_lost + world.proxies.ledger.clock_error;
+    (world.proxies.ledger).check(has_dates && !had_gap, leeway, &world.observer.lost_slots);
 }

@@ -18,6 +18,9 @@ pub(super) trait Asker {
 
     /// Takes the last command's reply, or the first error. Without either, the outcome is unknown.
     fn take(&mut self, cx: &mut Context, market: &mut Market, reply: Option<Reply>);
+
+    /// Records a write that is still under way as unanswered.
+    fn note_unanswered(&mut self, _market: &mut Market) {}
 }
 
 pub(super) struct Question {
@@ -36,7 +39,7 @@ pub(super) enum Socket {
 
 pub(super) struct Line {
     index: usize,
-    asker: Box<dyn Asker>,
+    pub asker: Box<dyn Asker>,
     timeout: Duration,
     pub pause_max: Duration,
     /// It keeps to a slot's old owner until that fails it.

@@ -7,8 +7,10 @@
 //! | `trader` | which request comes next, and what becomes of one that is not answered |
 //! | `glancer` | the reads that take no locks |
 //! | `photographer` | the snapshots |
+//! | `follower` | the reader of the feed |
 
 mod deal;
+mod follower;
 mod glancer;
 mod line;
 mod photographer;
@@ -21,6 +23,7 @@ use crate::nemesis::Nemesis;
 use crate::setup::Setup;
 use crate::world::World;
 use crate::world::network::Fate;
+use follower::Follower;
 use glancer::Glancer;
 use line::Line;
 use photographer::Photographer;
@@ -34,6 +37,8 @@ use trader::Trader;
 pub(crate) struct Traders {
     lines: Vec<Line>,
     market: Market,
+    /// It joins the others when they start.
+    follower: Option<Follower>,
 }
 
 /// What the clients share.
@@ -49,7 +54,7 @@ struct Market {
     payments: (i64, i64),
     /// Each client ends with a trade and a read of all keys, or with a snapshot.
     is_closing: bool,
-    /// The first wrong answer. It is excused if a loss is accepted.
+    /// The first wrong answer. It is excused if a loss was accepted before.
     complaint: Option<String>,
 }
 
@@ -68,6 +73,12 @@ impl Traders {
         self.lines[index].receive(around, &mut self.market, socket, bytes);
     }
 
+    /// An operator is about to have older values served, which excuses only later answers.
+    pub fn check_before_loss(&mut self) {
+        (self.lines.iter_mut()).for_each(|it| it.asker.note_unanswered(&mut self.market));
+        self.market.check();
+    }
+
     fn start(&mut self, around: &mut Surroundings) {
         let (cx, keys) = (&mut around.cx, &around.workload.keys);
         let mut slots = Vec::from_iter(BTreeSet::from_iter(keys.iter().map(|it| it.slot)));
@@ -83,6 +94,9 @@ impl Traders {
         }
         self.lines
             .push(Line::start(cx, self.lines.len(), Box::<Glancer>::default()));
+        if let Some(follower) = self.follower.take() {
+            (self.lines).push(Line::start(cx, self.lines.len(), Box::new(follower)));
+        }
     }
 }
 
@@ -164,6 +178,23 @@ pub fn storm_of_trades(world: &mut World) {
 pub fn storm_of_convoys(world: &mut World) {
     world.traders.market.is_rush = true;
     storm_of_trades(world);
+}
+
+/// Trades with the feed on. A storm may set clocks wrong.
+pub fn storm_of_followed_trades(world: &mut World) {
+    add_follower(world, false);
+    storm_of_trades(world)
+}
+
+/// The same for a crowd.
+pub fn storm_of_followed_convoys(world: &mut World) {
+    add_follower(world, false);
+    storm_of_convoys(world)
+}
+
+/// Gives the next traders a companion that turns the feed on, and checks all that it says.
+pub fn add_follower(world: &mut World, trusts_clocks: bool) {
+    world.traders.follower = Some(Follower::new(trusts_clocks));
 }
 
 /// After these faults, every request must end, one order must explain all replies, and nothing of any trade may be

@@ -368,6 +368,13 @@ impl Asker for Trader {
             market.complain(format!("{reply:?} is no answer to {:?}", request.commands));
         }
     }
+
+    fn note_unanswered(&mut self, market: &mut Market) {
+        if let Some(request) = self.request.take() {
+            self.judge(market, &request, None);
+            self.request = Some(request);
+        }
+    }
 }
 
 impl Request {

@@ -30,7 +30,7 @@ fn only_one_of_two_riders_that_watch_a_key_writes_it() {
 }
 
 /// Two keys with their masters, which differ.
-fn near_and_far(world: &mut World, purses: &[String]) -> [(String, usize); 2] {
+pub fn near_and_far(world: &mut World, purses: &[String]) -> [(String, usize); 2] {
     let placed = |it: &String| Some((it.clone(), world.observer.owner(Slot::of(it.as_bytes()))?));
     let all = Vec::from_iter(purses.iter().filter_map(placed));
     let far = all.iter().find(|it| it.1 != all[0].1).expect("two masters");

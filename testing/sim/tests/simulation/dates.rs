@@ -28,6 +28,11 @@ enum Op {
     Persist,
     SetField,
     DeleteField,
+    CountField,
+    /// By a request across slots.
+    TradeField,
+    /// So many others are set too.
+    SetFieldAmong(usize),
     Flush,
 }
 
@@ -35,6 +40,7 @@ enum Op {
 struct Write {
     op: Op,
     key: usize,
+    field: usize,
     stamp: Stamp,
 }
 
@@ -56,13 +62,18 @@ struct Scene<'w> {
     tag: String,
     slot: Slot,
     writes: u64,
+    /// For the next `ONCE`. Most clients send only one.
+    seq: u64,
 }
 
 impl Write {
     fn would_undo(&self, other: &Write) -> bool {
-        self.key == other.key
-            && self.stamp.date < other.stamp.date
-            && (self.op != Op::Add || matches!(other.op, Op::Set | Op::Delete))
+        let meets = match (self.op, other.op) {
+            (_, Op::Set | Op::Delete) | (Op::Set | Op::Delete | Op::Persist, _) => true,
+            (Op::Add, _) | (_, Op::Persist) | (Op::CountField, Op::CountField) => false,
+            _ => self.field == other.field,
+        };
+        self.key == other.key && self.stamp.date < other.stamp.date && meets
     }
 }
 
@@ -78,6 +89,7 @@ impl Scene<'_> {
             tag,
             slot,
             writes: 0,
+            seq: 1,
         }
     }
 
@@ -116,20 +128,39 @@ impl Scene<'_> {
     fn write(&mut self, op: Op, key: usize, door: u64) -> Write {
         self.writes += 1;
         let stamp = Stamp::fresh(self.time(), 1 << 63 | door << 48 | self.writes);
-        Write { op, key, stamp }
+        Write {
+            op,
+            key,
+            field: 0,
+            stamp,
+        }
     }
 
     /// Its door's clock is behind by `lag`.
     fn attempt(&mut self, write: Write, lag: Duration) -> Option<bool> {
         let (key, slot, now) = (format!("{}{}", self.tag, write.key), self.slot, self.time());
-        let once = format!("ONCE {} 1 0 {}@", write.stamp.writer, now.0 / 1_000_000);
+        let once = format!(
+            "ONCE {} {} 0 {}@",
+            write.stamp.writer,
+            self.seq,
+            now.0 / 1_000_000
+        );
+        let field = format!("field{}", write.field);
         let command = match write.op {
             Op::Set => format!("{once} SET {key} 1 EX 9999"),
             Op::Delete => format!("{once} DEL {key}"),
             Op::Add => format!("{once} INCR {key}"),
             Op::Persist => format!("{once} PERSIST {key}"),
-            Op::SetField => format!("{once} HSET {key} field 1"),
-            Op::DeleteField => format!("{once} HDEL {key} field"),
+            Op::SetField => format!("{once} HSET {key} {field} 1"),
+            Op::DeleteField => format!("{once} HDEL {key} {field}"),
+            Op::CountField => format!("{once} HINCRBY {key} {field} 1"),
+            Op::TradeField => {
+                format!("{once} ACROSS {slot} EXEC 4 HSET {key} {field} 1 2 INCR far")
+            }
+            Op::SetFieldAmong(count) => {
+                let others = (0..count).map(|it| format!(" {}-{it} 1", write.stamp.writer as u16));
+                format!("{once} HSET {key} {field} 1{}", String::from_iter(others))
+            }
             Op::Flush => format!("INSLOTS {slot} {slot} YIELD @ FLUSHALL"),
         };
         let sent = Time(now.0 - lag.as_nanos() as u64);
@@ -140,7 +171,10 @@ impl Scene<'_> {
                 ..write.stamp
             },
         )?;
-        let has_run = matches!(reply, Reply::Status(_) | Reply::Integer(_));
+        let has_run = matches!(
+            reply,
+            Reply::Status(_) | Reply::Integer(_) | Reply::Array(_)
+        );
         assert!(has_run || reply.is_error("LATE"), "{reply:?}");
         Some(has_run)
     }
@@ -183,6 +217,16 @@ impl Scene<'_> {
         }
     }
 
+    /// They grow old and are swept, and then the master fails.
+    fn outlast_tombstones(&mut self) {
+        self.world.run_for(SECOND * 65);
+        for _ in 0..2 {
+            self.inflict(Fault::Restart);
+            self.world.run_for(SECOND * 5);
+        }
+        self.inflict(Fault::Crash);
+    }
+
     /// Writes that come one after another.
     fn apart<const N: usize>(&mut self, ops: [Op; N]) -> [Write; N] {
         ops.map(|op| {
@@ -195,18 +239,54 @@ impl Scene<'_> {
 fn writes_arrive_in_any_order(world: &mut World, faults: [Fault; 2]) {
     let ops = [Op::Set, Op::Delete, Op::Add, Op::Add, Op::Add, Op::Persist];
     let mut scene = Scene::new(world);
-    let mut writes = Vec::from_iter((0..24).map(|_| {
+    let writes = Vec::from_iter((0..24).map(|_| {
         scene.world.run_for(APART);
         let rng = &mut scene.world.rng;
         let (op, key, door) = (ops[rng.usize(..ops.len())], rng.usize(..5), rng.u64(..3));
         scene.write(op, key, door)
     }));
+    deliver_in_any_order(scene, writes, faults);
+}
+
+/// One hash gets so many writes that its list goes on in sheets. The other is often empty, and sometimes deleted.
+fn fields_arrive_in_any_order(world: &mut World, faults: [Fault; 2]) {
+    use Op::*;
+    let ops = [
+        SetField,
+        DeleteField,
+        CountField,
+        TradeField,
+        SetFieldAmong(5),
+        Persist,
+        Delete,
+    ];
+    let mut scene = Scene::new(world);
+    let writes = Vec::from_iter((0..60).map(|_| {
+        scene.world.run_for(APART);
+        let rng = &mut scene.world.rng;
+        let (key, door) = (rng.usize(..4) / 3, rng.u64(..3));
+        let (op, field) = match key {
+            0 => (ops[rng.usize(..6)], rng.usize(..20)),
+            _ => (
+                [SetField, DeleteField, ops[rng.usize(..7)]][rng.usize(..3)],
+                rng.usize(..3),
+            ),
+        };
+        Write {
+            field,
+            ..scene.write(op, key, door)
+        }
+    }));
+    deliver_in_any_order(scene, writes, faults);
+}
+
+fn deliver_in_any_order(mut scene: Scene, mut writes: Vec<Write>, faults: [Fault; 2]) {
     scene.world.run_for(APART);
     scene.world.rng.shuffle(&mut writes);
-    let mut done = Vec::new();
+    let (mut done, third) = (Vec::new(), writes.len() / 3);
     for (number, write) in writes.into_iter().enumerate() {
-        if number % 8 == 0 && number > 0 {
-            scene.inflict(faults[number / 8 - 1]);
+        if number % third == 0 && number > 0 {
+            scene.inflict(faults[number / third - 1]);
         }
         let rival = done.iter().find(|it| write.would_undo(it)).copied();
         scene.expect(write, rival);
@@ -231,6 +311,22 @@ fn no_write_is_undone_and_none_is_dropped_without_a_later_rival() {
         [Fault::Flood, Fault::Restart],
     ] {
         play(7, |world| writes_arrive_in_any_order(world, faults));
+    }
+}
+
+pub fn fields_meet_crashes(world: &mut World) {
+    fields_arrive_in_any_order(world, [Fault::Crash; 2]);
+}
+
+#[test]
+fn the_same_holds_field_by_field() {
+    play(7, fields_meet_crashes);
+    for faults in [
+        [Fault::None, Fault::Restart],
+        [Fault::Restart, Fault::Pause],
+        [Fault::Flood, Fault::Crash],
+    ] {
+        play(7, |world| fields_arrive_in_any_order(world, faults));
     }
 }
 
@@ -264,9 +360,89 @@ pub fn field_is_written_again_before_a_crash(world: &mut World) {
     scene.expect(older, Some(newer));
 }
 
+pub fn too_many_fields_are_written_before_a_crash(world: &mut World) {
+    let mut scene = Scene::new(world);
+    let [older, newer] = scene.apart([Op::SetField, Op::SetFieldAmong(1024)]);
+    scene.expect(newer, None);
+    scene.inflict(Fault::Crash);
+    scene.expect(older, Some(newer));
+}
+
+pub fn sheet_is_swept(world: &mut World) {
+    let mut scene = Scene::new(world);
+    let [older, newer] = scene.apart([Op::SetField, Op::SetFieldAmong(20)]);
+    scene.expect(newer, None);
+    scene.outlast_tombstones();
+    scene.expect(older, Some(newer));
+}
+
+/// Only the watermark shows the flush, and it is too old by then to enter the new key's own dates.
+pub fn hash_is_made_long_after_a_flush(world: &mut World) {
+    let mut scene = Scene::new(world);
+    let [older, flush, other] = scene.apart([Op::SetField, Op::Flush, Op::SetField]);
+    scene.expect(flush, None);
+    scene.world.run_for(SECOND * 65);
+    scene.inflict(Fault::Crash);
+    scene.expect(Write { field: 1, ..other }, None);
+    scene.inflict(Fault::Crash);
+    scene.expect(older, Some(flush));
+}
+
+/// A held write of another field then makes the hash anew.
+fn last_field_is_removed_and_its_tombstone_swept(world: &mut World) {
+    let mut scene = Scene::new(world);
+    let [first, older, newer, other] =
+        scene.apart([Op::SetField, Op::SetField, Op::DeleteField, Op::SetField]);
+    [first, newer]
+        .into_iter()
+        .for_each(|it| scene.expect(it, None));
+    scene.outlast_tombstones();
+    scene.expect(Write { field: 1, ..other }, None);
+    scene.inflict(Fault::Crash);
+    scene.expect(older, Some(newer));
+}
+
 #[test]
 fn a_field_is_safe_although_it_has_no_date_of_its_own() {
     play(7, field_is_written_again_before_a_crash);
+    play(7, too_many_fields_are_written_before_a_crash);
+    play(7, sheet_is_swept);
+    play(7, hash_is_made_long_after_a_flush);
+    play(7, last_field_is_removed_and_its_tombstone_swept);
+}
+
+/// The client's last sign of life lies before the date of its writes, as behind a full socket, or after its door's clock
+/// has gone back.
+fn own_write_comes_first_at_an_heir(world: &mut World) {
+    let mut scene = Scene::new(world);
+    let [first, newer] = scene.apart([Op::Add, Op::Set]);
+    let stamp = Stamp {
+        seen: earlier(first.stamp.date, APART),
+        ..first.stamp
+    };
+    scene.inflict(Fault::Crash);
+    let ops = [
+        Op::Add,
+        Op::Set,
+        Op::Delete,
+        Op::Delete,
+        Op::Persist,
+        Op::Set,
+        Op::Add,
+    ];
+    for (seq, op) in (1..).zip(ops) {
+        scene.seq = seq;
+        scene.expect(Write { op, stamp, ..first }, None);
+    }
+    scene.expect(newer, None);
+    scene.inflict(Fault::Flood);
+    scene.seq += 1;
+    scene.expect(Write { stamp, ..first }, Some(newer));
+}
+
+#[test]
+fn a_held_write_is_not_late_for_its_own_clients_last() {
+    play(7, own_write_comes_first_at_an_heir);
 }
 
 pub fn client_goes_on_at_once_at_a_door_that_lags(world: &mut World) {
@@ -425,12 +601,7 @@ pub fn trace_is_dropped_before_crashes(world: &mut World) {
     scene.until(|it| it.try_once(&first, Stamp::NEVER_LATE));
     let [older, newer] = scene.apart([Op::SetField, Op::DeleteField]);
     scene.expect(newer, None);
-    scene.world.run_for(SECOND * 65);
-    for _ in 0..2 {
-        scene.inflict(Fault::Restart);
-        scene.world.run_for(SECOND * 5);
-    }
-    scene.inflict(Fault::Crash);
+    scene.outlast_tombstones();
     scene.expect(older, Some(newer));
 }
 

@@ -10,11 +10,15 @@ use minicbor::{Decode, Decoder, Encode};
 use scatterback_coordinator::Record;
 use scatterback_protocol::admin::{AdminReply, AdminRequest, Consent, Figures};
 use scatterback_protocol::admin::{StoreBehind, StoreMember, StoreMemberState, StoreStatus};
+use scatterback_protocol::definitions::{
+    Definitions, DefinitionsMessage, SettingValue, UserRecord,
+};
 use scatterback_protocol::detour::{Cargo, Detour};
-use scatterback_protocol::functions::{Function, Functions, FunctionsMessage, Library};
+use scatterback_protocol::functions::{Function, Library};
 use scatterback_protocol::level::OLDEST_PEER;
 use scatterback_protocol::map::MapChange;
 use scatterback_protocol::message::{Message, ToBackup, ToCoordinator, ToNode, decode, encode};
+use scatterback_protocol::pubsub::{Count, Name, Poll, PubSubMessage};
 use scatterback_protocol::segment::{Digest, SegmentInfo};
 use scatterback_protocol::store::{StoreReply, StoreRequest};
 use scatterback_protocol::trade::{self, Claim, TradeId, TradeMessage, TradeStep};
@@ -67,7 +71,7 @@ fn rare_messages() -> Vec<Message> {
         description: Some("d".into()),
         flags: vec!["no-writes".into()],
     };
-    let functions = Functions {
+    let functions = Definitions {
         revision: 2,
         libraries: vec![Library {
             name: "new".into(),
@@ -75,15 +79,59 @@ fn rare_messages() -> Vec<Message> {
             functions: vec![function],
         }],
         last_deleted: Some("old".into()),
-        receipts: vec![scatterback_protocol::functions::Receipt {
+        receipts: vec![scatterback_protocol::definitions::Receipt {
             id: 7,
             error: Some("ERR".into()),
+            count: Some(3),
         }],
+        settings: [(
+            "name".into(),
+            SettingValue {
+                text: "text".into(),
+                since: 1,
+            },
+        )]
+        .into(),
+        users: [(
+            "user".into(),
+            UserRecord {
+                last_change: 4,
+                rules: "on".into(),
+            },
+        )]
+        .into(),
     };
     vec![
-        ToCoordinator::Functions(functions.into()).into(),
-        ToNode::Functions(FunctionsMessage::WhichRevision).into(),
-        ToNode::Functions(FunctionsMessage::Revision(2, Some(vec![assignment]))).into(),
+        ToCoordinator::Definitions(functions.into()).into(),
+        ToNode::Definitions(DefinitionsMessage::WhichRevision).into(),
+        ToNode::Definitions(DefinitionsMessage::Revision(
+            2,
+            Some(vec![assignment]),
+            Some(5),
+        ))
+        .into(),
+        ToNode::Definitions(DefinitionsMessage::Vouch(3)).into(),
+        ToNode::Definitions(DefinitionsMessage::Vouched(3, 4)).into(),
+        PubSubMessage::Count {
+            asker: log,
+            number: 2,
+            poll: Poll {
+                channel: "room:*".into(),
+                is_sharded: false,
+                has_patterns: true,
+                is_list: true,
+            },
+        }
+        .into(),
+        PubSubMessage::Counted {
+            asker: log,
+            number: 2,
+            by: incarnation,
+            count: Count::default(),
+            others: Some(vec![scatterback_protocol::NodeId(3)]),
+            names: Some(vec![Name("room:1".into())]),
+        }
+        .into(),
         ToBackup::CheckPrefix { log, prefix }.into(),
         ToNode::MoveProposed.into(),
         scatterback_protocol::message::ToMaster::LinkTested {
@@ -181,8 +229,10 @@ fn trade_messages() -> impl Iterator<Item = Message> {
             entries: bytes(),
             marks: vec![2],
             written_ago_ns: Some(3),
+            clock_ms: Some(4),
         },
         Prepare(trade::Prepare {
+            events: None,
             fields: None,
             riders: Some(vec![trade::Rider {
                 number: 1,

@@ -196,7 +196,7 @@ fn hinder_proposals(world: &mut World, node: Id, fate: Fate, time: Duration) {
         it.from == node
             && matches!(
                 it.message,
-                Message::Coordinator(ToCoordinator::Functions(_))
+                Message::Coordinator(ToCoordinator::Definitions(_))
             )
     });
 }
@@ -291,6 +291,28 @@ fn hundreds_of_clients_can_load_one_library_at_once() {
         let nodes = world.nodes().cycle().take(300);
         for listener in Vec::from_iter(nodes.map(|it| begin_load(world, it, "", "f", 1))) {
             assert!(matches!(reply(world, listener, 1), Reply::Bulk(_)));
+        }
+    });
+}
+
+#[test]
+fn a_setting_is_at_every_node_once_its_change_is_answered() {
+    play_with(setup, |world| {
+        let (first, slow) = (world.nodes().start, world.nodes().end - 1);
+        world.obstruct(
+            Fate::Delayed(Duration::from_millis(100)),
+            SECOND,
+            move |it| it.to == slow && matches!(it.message, Message::Node(ToNode::Map { .. })),
+        );
+        for (given, shown) in [("007", "7"), ("9", "9"), ("many", "9")] {
+            let set = world.listen(first, &format!("CONFIG SET ACLLOG-max-len {given}"));
+            assert_eq!(
+                matches!(reply(world, set, 0), Reply::Error(_)),
+                given == "many"
+            );
+            let get = world.listen(slow, "CONFIG GET acllog-max-len");
+            let pair = ["acllog-max-len", shown].map(|it| Reply::Bulk(it.into()));
+            assert_eq!(reply(world, get, 0), Reply::Array(pair.into()));
         }
     });
 }

@@ -3,10 +3,10 @@
 use crate::races::{self, setup, setup_in_memory};
 use crate::stage::{threads, try_play, without_spares};
 use crate::{
-    circles, clocks, commits, convoys, cuts, dates, ends, events, exits, functions, handovers,
-    hidden_pauses, jobs, juries, late, limits, losses, messages, old_stores, on_demand, pulses,
-    racks, room, salvage, scars, second_ends, side_ports, steady_time, stranded, torn, trades,
-    witnesses, woken,
+    circles, clocks, commits, convoys, cuts, dates, ends, events, exits, feed, functions,
+    handovers, hidden_pauses, jobs, juries, late, limits, losses, messages, old_stores, on_demand,
+    pulses, racks, room, salvage, scars, second_ends, side_ports, steady_time, stranded, torn,
+    trades, witnesses, woken,
 };
 use scatterback_probes::Mutant;
 use scatterback_sim::{Failure, Promise, Setup, Sweep, World, run_seed};
@@ -154,12 +154,18 @@ fn script(mutant: Mutant) -> Option<Script> {
         BelieveAnyReplica => races::two_replicas_of_the_head_are_rotten,
         PublishBeforeSaved => races::cleaner_runs_while_nothing_can_be_saved,
         TombstoneDroppedWithSources => {
-            races::recovery_master_deletes_a_key_and_dies_before_dropping_its_source
+            races::recovery_master_dies_with_its_source_a_minute_after_a_deletion
         }
         ExpiryWithoutWrite => steady_time::key_expires_unsaved_and_the_time_goes_back,
         ReviveSpentDates => steady_time::date_passes_unwritten_and_the_clocks_step_back,
         IgnoreExpiryWatermark => steady_time::key_expires_unwritten_and_the_time_goes_back,
         DeadlineUnconfirmed | IgnoreJurors => clocks::master_wakes_to_a_write_with_a_lifetime,
+        ExpiryUnconfirmed => {
+            return Some((
+                steady_time::with_long_leases,
+                steady_time::clock_leaps_after_the_jurors_have_answered,
+            ));
+        }
         KeepOwnTime => steady_time::clock_of_the_master_leaps,
         FirstClockDecides => steady_time::two_clocks_leap_and_answer_first,
         ForgetAnchors => crate::clock_steps::every_process_restarts_with_a_fast_clock,
@@ -207,10 +213,19 @@ fn script(mutant: Mutant) -> Option<Script> {
         IgnoreAuthor => woken::inherited_segments_are_searched_on_demand,
         WriteIgnoresReservation => return Some((jobs::setup, jobs::write_meets_a_job)),
         FunctionsAnsweredEarly => functions::one_node_gets_its_maps_late,
+        KeylessTrustsOldRights => crate::users::a_node_is_cut_off_and_its_user_is_deleted,
+        SubscriptionsOutliveRights => crate::users::a_channel_is_revoked,
+        DeathsNeedNotBeKnown => crate::users::a_publisher_hears_late_of_a_death,
         FunctionsNeedNoSlot => crate::functions::a_node_is_cut_off_and_called_without_keys,
         FunctionsIgnoreTheDead => functions::a_master_is_cut_off_with_its_backups,
         FunctionsWithoutReceipts => functions::a_change_in_doubt_is_taken_back,
         FunctionsOverwritten => functions::all_nodes_load_at_once,
+        EvictAnyKey => {
+            return Some((
+                trades::setup,
+                crate::quotas::caches_overflow_through_a_crash_and_a_move,
+            ));
+        }
         ExpireLent => return Some((jobs::setup, trades::list_expires_under_a_trade)),
         SurveySkipsPages => torn::sound_and_torn_collections_are_written,
         MergeEndsBeforeSaved => {
@@ -240,6 +255,23 @@ fn script(mutant: Mutant) -> Option<Script> {
         | ReadPastPromise => {
             return Some((trades::setup, trades::players_pay_each_other_amid_faults));
         }
+        FeedShowsUnsaved => return Some((trades::setup, feed::write_is_not_saved)),
+        FeedPassesPromises | FeedKeepsAborted => {
+            return Some((trades::setup, feed::home_dies_before_its_verdict));
+        }
+        FeedCopyLacksPromises => {
+            return Some((trades::setup, feed::slot_is_copied_before_the_verdict_comes));
+        }
+        FeedHidesGaps | FeedIgnoresFloor => {
+            return Some((trades::setup, feed::change_is_too_large));
+        }
+        FeedLosesRiders => {
+            return Some((
+                Setup::for_convoys,
+                scatterback_sim::storm_of_followed_convoys,
+            ));
+        }
+        FeedForgetsPositions => feed::idle_heirs_lose_power,
         RiderBreaksNoWatch => return Some((trades::setup, convoys::riders_watch_one_key)),
         RiderSeesNoEarlierWrite => {
             return Some((Setup::for_convoys, scatterback_sim::storm_of_convoys));
@@ -261,6 +293,18 @@ fn script(mutant: Mutant) -> Option<Script> {
                 stranded::full_recovery_master_is_asked_for_every_key,
             ));
         }
+        CopiesOutliveMove => return Some((trades::setup, crate::caches::slot_moves)),
+        TrackBeforeSaved => {
+            return Some((
+                trades::setup,
+                crate::caches::key_is_read_while_a_write_is_unsaved,
+            ));
+        }
+        EventsDieSilently
+        | EventsComeLate
+        | BlindWritesPassEvents
+        | PromisedEventsMoveSilently
+        | EventsTakeAnyFeed => return Some(crate::notifications::script_for(mutant)),
         MessageBeforeSaved => messages::script_publishes_and_its_master_dies,
         OffersNeedNoVouching => messages::receiver_hides_a_pause,
         CountsAreSentOnce => crate::counts::confirmation_with_counts_is_lost,
@@ -302,6 +346,9 @@ fn script(mutant: Mutant) -> Option<Script> {
             ));
         }
         ConvictUnheard => return Some((pulses::setup, pulses::only_other_nodes_miss_a_pulse)),
+        ConvictTheStarved => {
+            return Some((pulses::in_a_crowd, pulses::a_node_waits_long_for_a_core));
+        }
         ConvictOnOldReports => {
             return Some((pulses::setup, pulses::reports_wait_for_a_busy_coordinator));
         }
@@ -435,7 +482,10 @@ fn script(mutant: Mutant) -> Option<Script> {
         }
         TracesAreForgotten => dates::trace_is_dropped_before_crashes,
         FlushLeavesNoDate => dates::flush_is_followed_by_crashes,
-        ForgottenFieldsRun => dates::field_is_written_again_before_a_crash,
+        ForgottenFieldsRun => dates::too_many_fields_are_written_before_a_crash,
+        FieldsHaveNoDates | ListForgetsEarlierFields => dates::fields_meet_crashes,
+        ListForgetsWatermark => dates::hash_is_made_long_after_a_flush,
+        SweptSheetIsBlank => dates::sheet_is_swept,
         OverwriteHasGrace | TrustDoorsClock => dates::client_goes_on_at_once_at_a_door_that_lags,
         EntryTrustsDoorsClock => dates::door_lags_before_a_crash,
         NoKeeping => dates::repeat_meets_a_hot_key,
@@ -486,6 +536,7 @@ fn script_for_witnesses(mutant: Mutant) -> Option<fn(&mut World)> {
 fn script_for_side_ports(mutant: Mutant) -> Option<fn(&mut World)> {
     use Mutant::*;
     Some(match mutant {
+        SidePortKeepsRights => crate::users::a_right_is_revoked_behind_a_side_port,
         SidePortUsesOldAnswers => side_ports::all_witnesses_are_sealed,
         SidePortHearsTwo => side_ports::one_witness_is_sealed,
         SidePortIgnoresClocks => side_ports::key_expires_in_a_hidden_pause,

@@ -96,6 +96,45 @@ fn a_stuck_serving_thread_has_the_whole_failure_timeout() {
     });
 }
 
+pub fn in_a_crowd(seed: u64) -> Setup {
+    Setup {
+        yield_cpu: true,
+        ..Setup::plain(seed, 9)
+    }
+}
+
+pub fn a_node_waits_long_for_a_core(world: &mut World) {
+    world.add_traffic();
+    let victim = world.subject().master;
+    world.stall_serving_thread(victim, SECOND * 2);
+    world.run_for(SECOND * 2);
+    expect_no_deaths(world);
+}
+
+#[test]
+fn a_node_in_a_crowd_is_not_dead_for_waiting_long_for_a_core() {
+    play_with(in_a_crowd, a_node_waits_long_for_a_core);
+}
+
+#[test]
+fn only_a_crowded_node_whose_process_answers_gets_longer() {
+    type Fault = fn(&mut World, Id);
+    #[rustfmt::skip]
+    let faults: [(Fault, Range<u32>); 3] = [
+        (|world, id| world.isolate(&[id], FOREVER), 250..500),
+        (|world, id| world.freeze(id, FOREVER), 250..500),
+        (|world, id| world.stall_serving_thread(id, FOREVER), 2400..2800),
+    ];
+    for (fault, ms) in faults {
+        play_with(in_a_crowd, |world| {
+            world.add_traffic();
+            let victim = world.subject().master;
+            fault(world, victim);
+            expect_deaths(world, &[victim], ms.clone());
+        });
+    }
+}
+
 #[test]
 fn so_has_a_node_whose_datagrams_are_blocked() {
     play_with(setup, |world| {

@@ -67,6 +67,7 @@ tests!(
     two_replicas_of_the_head_are_rotten,
     cleaner_runs_while_nothing_can_be_saved,
     recovery_master_deletes_a_key_and_dies_before_dropping_its_source,
+    recovery_master_dies_with_its_source_a_minute_after_a_deletion,
     recovery_masters_die_one_after_another,
     watched_slot_leaves_and_returns,
     key_is_read_behind_an_unsaved_write_during_replay,
@@ -450,12 +451,22 @@ pub fn cleaner_runs_while_nothing_can_be_saved(world: &mut World) {
 }
 
 pub fn recovery_master_deletes_a_key_and_dies_before_dropping_its_source(world: &mut World) {
+    recovery_master_deletes_and_dies(world, |_| ());
+}
+
+/// By then the tombstones are no longer kept for their dates, and only the source needs them.
+pub fn recovery_master_dies_with_its_source_a_minute_after_a_deletion(world: &mut World) {
+    recovery_master_deletes_and_dies(world, |it| it.run_for(SECOND * 65));
+}
+
+fn recovery_master_deletes_and_dies(world: &mut World, after_deleting: fn(&mut World)) {
     let subject = world.subject();
     keep_sources(world);
     world.kill(subject.master);
     world.await_recovery_master(subject);
     let cold = world.keys(|key| key.kind == KeyKind::Cold);
     cold.into_iter().for_each(|key| world.delete(key));
+    after_deleting(world);
     for _ in 0..8 {
         let recovery_master = world.subject_of(subject.key);
         world.fill_heads(recovery_master, 3);

@@ -1,7 +1,7 @@
 //! Scripts for the rare paths that a fixed share of the random seeds could miss.
 
 use crate::stage::{SECOND, play_with};
-use crate::{dates, pulses, room};
+use crate::{dates, feed, notifications, pulses, room};
 use scatterback_probes::Mark;
 use scatterback_sim::{Setup, World};
 
@@ -13,6 +13,26 @@ pub const SCRIPTED: &[Scripted] = &[
         Mark::JudgedByDates,
         crate::races::setup,
         dates::field_is_written_again_before_a_crash,
+    ),
+    (
+        Mark::SheetRead,
+        crate::races::setup,
+        dates::fields_meet_crashes,
+    ),
+    (
+        Mark::EventOvertaken,
+        crate::trades::setup,
+        notifications::event_is_late_while_its_slot_moves,
+    ),
+    (
+        Mark::EventsLeftOut,
+        crate::trades::setup,
+        notifications::promise_moves,
+    ),
+    (
+        Mark::ChangeLeftOut,
+        crate::trades::setup,
+        feed::change_is_too_large,
     ),
     (Mark::VerdictWithheld, pulses::setup, no_node_can_be_heard),
     (

@@ -18,7 +18,7 @@ fn stop(world: &mut World, node: Id) {
     assert!(world.run_until(SECOND * 20, |world| !world.is_running(node)));
 }
 
-fn restart(world: &mut World, subject: Subject, while_away: impl FnOnce(&mut World, Id)) {
+pub fn restart(world: &mut World, subject: Subject, while_away: impl FnOnce(&mut World, Id)) {
     stop(world, subject.master);
     let heir = world.await_recovery_master(subject);
     while_away(world, heir);
@@ -28,7 +28,7 @@ fn restart(world: &mut World, subject: Subject, while_away: impl FnOnce(&mut Wor
 }
 
 /// Returns the next owner, which has only what the backups had.
-fn crash_owner(world: &mut World, subject: Subject) -> Id {
+pub fn crash_owner(world: &mut World, subject: Subject) -> Id {
     let subject = world.subject_of(subject.key);
     world.kill(subject.master);
     let heir = world.await_recovery_master(subject);

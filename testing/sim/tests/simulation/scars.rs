@@ -398,7 +398,7 @@ fn under_load_and_faults_every_answer_after_the_loss_of_any_segment_is_right_or_
 }
 
 /// Destroys a segment with an overwrite, a deletion, a new key, a later deadline, a transaction and a patch.
-fn lose_writes(world: &mut World) -> Subject {
+pub fn lose_writes(world: &mut World) -> Subject {
     let subject = world.subject();
     let first = format!(
         "MSET @older 1 @changed 1 @deleted 1 @payer 10 @payee 0; SET @prolonged 1 EX 50; SET @patched {:0700}",
@@ -444,7 +444,7 @@ fn acceptance(world: &mut World, subject: Subject) -> AdminRequest {
 }
 
 /// It forfeits no key.
-fn accept(world: &mut World, subject: Subject) {
+pub fn accept(world: &mut World, subject: Subject) {
     for _ in 0..3 {
         let incomplete = world.operator().status().expect("one is active").incomplete;
         world.operator().accept_with_scars(&incomplete);

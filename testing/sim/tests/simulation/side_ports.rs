@@ -275,3 +275,26 @@ pub fn heir_has_yet_to_replay(world: &mut World) {
     assert!(matches!(reply, Some(Reply::Bulk(_))), "{reply:?}");
     assert!(Mark::ServedWhileRestoring.hits() > restoring);
 }
+
+#[test]
+fn the_reads_that_a_side_port_answers_make_a_key_hot() {
+    play_with(setup, |world| {
+        let subject = settled_subject(world);
+        let reader = Reader::new(world, subject);
+        let mut at_side_port = 0;
+        for _ in 0..600 {
+            at_side_port += u32::from(reader.ask_side_port(world, "GET @").is_some());
+            world.run_for(MS * 5);
+        }
+        assert!(at_side_port > 500, "{at_side_port}");
+        let hottest = world
+            .operator()
+            .status()
+            .unwrap()
+            .culprits
+            .hot_keys
+            .remove(0);
+        assert_eq!(hottest.key.to_string(), reader.key);
+        assert!((100..300).contains(&hottest.amount), "{hottest:?}");
+    });
+}

@@ -6,12 +6,12 @@ use crate::clock_stage::{
     is_reading, is_steady, level_8, set_expiring, stray,
 };
 use crate::races::{expiring_key_on_three_machines, setup};
-use crate::stage::{FOREVER, SECOND, Stage, Subject, play, play_with};
+use crate::stage::{FOREVER, SECOND, Stage, Subject, play, play_with, without_spares};
 use scatterback_sim::clients::{Command, Reply, Request};
 use scatterback_sim::upgrade::Builds;
 use scatterback_sim::world::Id;
 use scatterback_sim::world::network::Fate;
-use scatterback_sim::{Promise, Setup, World};
+use scatterback_sim::{Promise, Setup, World, run_script};
 use std::time::Duration;
 
 const MS: Duration = Duration::from_millis(1);
@@ -61,6 +61,39 @@ fn nodes_differ_by_no_more_than_a_round_of_drift_whatever_the_wall_clocks_do() {
                 assert!(spread < 2 * MS, "{spread:?}");
             }
         });
+    }
+}
+
+/// Seed 2000101000512: faults struck between the forming of the cluster and its first era.
+#[test]
+fn a_new_cluster_does_not_take_its_date_from_the_one_machine_that_is_left() {
+    for (seed, error_ms) in (0..8).zip([HOUR_MS, -HOUR_MS].repeat(4)) {
+        let story = |world: &mut World| {
+            stray(world, 0, error_ms);
+            world.operator().await_service();
+            world.everyone().for_each(|it| world.kill(it));
+            assert_eq!(world.observer.map.era.map(|it| it.number), Some(0));
+            world
+                .coordinators()
+                .chain([0])
+                .for_each(|it| world.start(it));
+            world.run_for(SECOND * 10);
+            world.nodes().for_each(|it| world.start(it));
+            let has_era = |it: &World| it.observer.map.era.is_some_and(|it| it.number > 0);
+            assert!(world.run_until(SECOND * 10, has_era));
+            let first = world.observer.map.calendar;
+            world.operator().demand_recovery(false);
+            assert_eq!((first.lead_ms, world.observer.map.calendar), (0, first));
+            let Reply::Array(time) = call(world, "TIME") else {
+                panic!("no time")
+            };
+            let Reply::Bulk(seconds) = &time[0] else {
+                panic!("no seconds")
+            };
+            let seconds = String::from_utf8_lossy(seconds).parse::<i64>().unwrap();
+            assert!(seconds.abs_diff(date_ms(world) / 1000) <= 1);
+        };
+        run_script(Setup::plain(seed, 5), story).unwrap();
     }
 }
 
@@ -398,6 +431,31 @@ fn nor_does_a_short_leap_let_a_sweep_or_a_write_take_a_key_for_expired() {
             }
         });
     }
+}
+
+pub fn with_long_leases(seed: u64) -> Setup {
+    without_spares(Setup::plain(seed, 6))
+}
+
+/// A request is confirmed while it waits behind a blocked one. The leap ends that wait, but not the lease.
+pub fn clock_leaps_after_the_jurors_have_answered(world: &mut World) {
+    let Subject { key, master, .. } = expiring_subject(world);
+    let name = &world.workload.keys[key].name;
+    let name = format!("{{{}}}other", name.split(['{', '}']).nth(1).unwrap_or(name));
+    let client = world.listen(master, &format!("SET {name} 1 PX 100"));
+    world.say(client, &format!("BLPOP {name}s 0.1"));
+    world.say(client, &format!("INCR {name}"));
+    world.run_for(MS * 20);
+    world.leap_clock(master, MS * 120);
+    world.run_for(SECOND / 2);
+    if world.heard(client).last() != Some(&Reply::Integer(2)) {
+        Promise::RightAnswers.fail(format!("{:?}", world.heard(client)));
+    }
+}
+
+#[test]
+fn nor_does_a_leap_between_the_jurors_answer_and_the_request_that_it_confirms() {
+    play_with(with_long_leases, clock_leaps_after_the_jurors_have_answered);
 }
 
 #[test]

@@ -54,7 +54,11 @@ function figure(label, tone, value, scale, note) {
   return html(`div.${tone || "plain"}`, html("dt", label), html("dd", html("b", value), " ", scale), html("dd", note));
 }
 
-export function drawRankings({ nodes, summary }) {
+export function drawRankings({ nodes, summary, culprits }) {
+  const keys = (list, format, none) => !list ? nothing("The cluster has users, so keys are named only after a login.")
+    : ranking(list.map(({ key, node, amount }) => ({ label: [`${key} `, html("small", `on ${node}`)], value: amount })), format) ?? nothing(none);
+  show("hot-keys", keys(culprits?.hot_keys, (value) => `${rate(value)}/s`, "No key stands out."));
+  show("large-keys", keys(culprits?.large_keys, bytes, "No key of over 4 KiB has been found."));
   const heard = nodes.filter((node) => node.figures);
   const slots = heard.filter((node) => node.figures.hottest).map(({ name, figures: { hottest: [slot, value] } }) => ({
     label: [`${slot} `, html("small", `on ${name}`)],

@@ -1,20 +1,18 @@
 //! `FUNCTION`. Libraries belong to the whole cluster, so any node takes this command, and a change is
 //! answered once all nodes have it. `FCALL` is with the scripts.
 
-mod changes;
+mod edit;
 mod library;
-mod vouching;
 
-pub use changes::{Messenger, Pending};
-pub use vouching::require_current;
+pub use edit::Edit;
 
-use crate::arguments::{Args, Keyword, excerpt, help, integer, unknown_subcommand};
+use crate::arguments::{Args, Keyword, excerpt, help, unknown_subcommand};
+use crate::definitions::{self, Change, require_current};
 use crate::glob;
 use crate::outcome::{NO_MAP, Outcome, Stop, TOO_MUCH, error, error_from};
 use crate::reply::Reply;
 use crate::request::Request;
-use crate::session::Stage;
-use changes::{Change, Policy, Terms};
+use edit::Policy;
 use library::WORK_MAX;
 use scatterback_protocol::functions::{FUNCTIONS_BYTES_MAX, Library};
 use scatterback_rdb as rdb;
@@ -34,22 +32,15 @@ const SUBCOMMANDS: &[(&str, i8)] = &[
 ];
 
 pub fn function(request: &mut Request) -> Outcome {
-    if let Stage::ChangingFunctions(pending) = std::mem::take(&mut request.session.front.stage) {
-        return pending.advance(request);
-    }
-    let (mut args, mut terms) = (request.args.to_vec(), Terms::default());
-    for (name, term) in [("atrevision", &mut terms.only_at), ("id", &mut terms.id)] {
-        match args[..] {
-            [_, word, number, _, ..] if Keyword::new(word).as_str() == name => {
-                *term = Some(integer(number)? as u64);
-                args.drain(1..3);
-            }
-            _ => break,
+    definitions::change(request, parse)
+}
+
+fn parse(request: &mut Request, args: Args) -> Outcome<Option<Change>> {
+    let edit = match subcommand(args, SUBCOMMANDS)? {
+        "help" => return help(args, request.reply).map(|()| None),
+        name @ ("dump" | "list" | "stats") => {
+            return describe(request, name, &args[2..]).map(|()| None);
         }
-    }
-    let change = match subcommand(&args, SUBCOMMANDS)? {
-        "help" => return help(&args, request.reply),
-        name @ ("dump" | "list" | "stats") => return describe(request, name, &args[2..]),
         _ if request.session.role < Some(Role::ReadWrite) => {
             return Err(error(
                 "NOPERM a read-only user has no permissions to run this 'function' command",
@@ -57,12 +48,12 @@ pub fn function(request: &mut Request) -> Outcome {
         }
         "kill" if request.shared.jobs.kill_scripts() => {
             request.reply.ok();
-            return Ok(());
+            return Ok(None);
         }
         "kill" => return Err(error("NOTBUSY No scripts in execution right now.")),
-        name => parse_change(name, &args, &mut request.tally.work)?,
+        name => parse_edit(name, args, &mut request.tally.work)?,
     };
-    Pending::new(change, terms).advance(request)
+    Ok(Some(Change::Libraries(edit)))
 }
 
 /// What a library counts for against the limit, or the error that loading it would get.
@@ -83,14 +74,14 @@ fn inspect(code: &[u8]) -> Result<scatterback_protocol::functions::Library, Stri
     }
 }
 
-fn parse_change(name: &str, args: Args, work: &mut usize) -> Outcome<Change> {
+fn parse_edit(name: &str, args: Args, work: &mut usize) -> Outcome<Edit> {
     let is = |word: &[u8], name| Keyword::new(word).as_str() == name;
     match (name, &args[2..]) {
-        ("delete", [name]) => Ok(Change::Delete(name.to_vec())),
+        ("delete", [name]) => Ok(Edit::Delete(name.to_vec())),
         ("flush", [mode]) if !is(mode, "sync") && !is(mode, "async") => {
             Err(error("ERR FUNCTION FLUSH only supports SYNC|ASYNC option"))
         }
-        ("flush", [] | [_]) => Ok(Change::Add(Vec::new(), Policy::Flush)),
+        ("flush", [] | [_]) => Ok(Edit::Restore(Vec::new(), Policy::Flush)),
         ("load", [options @ .., code]) => {
             if let Some(unknown) = options.iter().find(|it| !is(it, "replace")) {
                 return Err(error_from(format!(
@@ -103,7 +94,10 @@ fn parse_change(name: &str, args: Args, work: &mut usize) -> Outcome<Change> {
             } else {
                 Policy::Replace
             };
-            Ok(Change::Add(library::read_all(&[code], work)?, policy))
+            Ok(Edit::Load(
+                library::read_all(&[code], work)?.remove(0),
+                policy,
+            ))
         }
         ("restore", [payload, options @ ..]) if options.len() < 2 => {
             let policy = match Keyword::new(options.first().copied().unwrap_or(b"append")).as_str()
@@ -124,7 +118,7 @@ fn parse_change(name: &str, args: Args, work: &mut usize) -> Outcome<Change> {
                 rdb::Error::TooLarge => library::too_large(),
                 _ => error("ERR given type is not a function"),
             })?;
-            Ok(Change::Add(library::read_all(&codes, work)?, policy))
+            Ok(Edit::Restore(library::read_all(&codes, work)?, policy))
         }
         _ => Err(unknown_subcommand(args)),
     }
@@ -134,9 +128,9 @@ fn describe(request: &mut Request, name: &str, options: Args) -> Outcome {
     if name != "stats" {
         require_current(request)?;
     }
-    let functions = &request.host.map().ok_or(NO_MAP)?.functions;
-    let (libraries, reply) = (&functions.libraries, &mut *request.reply);
-    request.tally.work += 4 * functions.bytes();
+    let all = &request.host.map().ok_or(NO_MAP)?.definitions;
+    let (libraries, reply) = (&all.libraries, &mut *request.reply);
+    request.tally.work += 4 * all.functions_bytes();
     match name {
         "dump" => reply.bulk(rdb::functions::dump(
             libraries.iter().map(|it| &it.code[..]),

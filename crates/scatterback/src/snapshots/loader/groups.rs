@@ -28,7 +28,8 @@ pub fn are_large(stream: &Stream) -> bool {
     consumers.map(|it| 1 + it.pending.len()).sum::<usize>() > BATCH_ELEMENTS_MAX
 }
 
-pub fn take_apart<'v>(key: &[u8], mut stream: Stream<'v>) -> Parts<'v> {
+/// Only a node of ours can claim entries for a consumer without making that look active.
+pub fn take_apart<'v>(key: &[u8], mut stream: Stream<'v>, is_for_us: bool) -> Parts<'v> {
     let mut groups = std::mem::take(&mut stream.groups);
     let first_id = stream.entries.first().map(|it| it.id);
     let exists = |id: &StreamId| stream.entries.binary_search_by_key(id, |it| it.id).is_ok();
@@ -50,7 +51,7 @@ pub fn take_apart<'v>(key: &[u8], mut stream: Stream<'v>) -> Parts<'v> {
                 .arg(&group.name)
                 .arg(&consumer.name);
             let claims = claims(claim.number(0), &later);
-            commands.extend(claims.map(|it| it.arg("UNSEEN")));
+            commands.extend(claims.map(|it| if is_for_us { it.arg("UNSEEN") } else { it }));
         }
     }
     if stand_ins.iter().any(was_trimmed) {

@@ -13,9 +13,15 @@ use std::ops::Range;
 const BULK_ELEMENTS: Range<usize> = 1 << 16..1 << 21;
 const BULK_BYTES_MAX: usize = 24 << 20;
 
-/// They are to run in this order.
-pub fn commands_for(key: &[u8], value: &Value, expires_at_ms: Option<u64>) -> Vec<Command> {
-    if !is_large(value) {
+/// They are to run in this order. Unless they are `for us`, they suit both Redis and Valkey, which have different
+/// payloads for fields that expire.
+pub fn commands_for(
+    key: &[u8],
+    value: &Value,
+    expires_at_ms: Option<u64>,
+    is_for_us: bool,
+) -> Vec<Command> {
+    if !is_large(value) && (is_for_us || !matches!(value, Value::ExpiringHash(_))) {
         return vec![restore(key, value, expires_at_ms).arg("REPLACE")];
     }
     let mut commands = vec![Command::write("UNLINK", key)];
@@ -38,7 +44,7 @@ pub fn commands_for(key: &[u8], value: &Value, expires_at_ms: Option<u64>) -> Ve
     };
     match value {
         Value::Stream(stream) if !stream.groups.is_empty() => {
-            let parts = groups::take_apart(key, stream.clone());
+            let parts = groups::take_apart(key, stream.clone(), is_for_us);
             add_elements(&parts.entries);
             commands.insert(
                 1,

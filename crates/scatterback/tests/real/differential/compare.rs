@@ -9,7 +9,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 const EPISODES_PER_PIPELINE: usize = 20;
 /// How much later one server may run a command than the other.
 const SKEW_SECONDS: i64 = 120;
-const READS: [&str; 8] = [
+pub const READS: [&str; 8] = [
     "GET key",
     "HGETALL key",
     "HPEXPIRETIME key FIELDS 6 f0 f1 f2 f3 f4 f5",

@@ -85,7 +85,7 @@ fn blur(command: &str, reply: &mut Frame) {
     }
 }
 
-fn command(random: &mut Rng) -> Command {
+pub fn command(random: &mut Rng) -> Command {
     let template = pick(random, COMMANDS);
     let words = script::command(random, &template).into_iter();
     words.flat_map(|word| fill(random, word)).collect()

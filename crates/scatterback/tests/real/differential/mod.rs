@@ -2,10 +2,13 @@
 
 mod channels;
 mod compare;
+mod events;
 mod families;
+mod feed;
 mod functions;
 mod lua;
 mod script;
+mod users;
 mod wire;
 
 use crate::harness::{PROGRAM, Ports, eventually, valkey_server};
@@ -31,6 +34,10 @@ const NOT_COMPARED: &[&str] = &[
     "hello",
     "info",
     "inslots",
+    "lastsave",
+    "latency",
+    "module",
+    "role",
     "quit",
     "reset",
     "slowlog",
@@ -43,6 +50,9 @@ const NOT_COMPARED: &[&str] = &[
     "iftorn",
     "restorepart",
     "scars",
+    "feed",
+    "feedread",
+    "quota",
 ];
 
 #[test]
@@ -90,6 +100,10 @@ fn every_reply_is_valkeys_in_both_protocols_and_across_recoveries() {
             pair.swap_dumps();
             families::compare(&mut pair, EPISODES / 2);
             functions::compare(&mut pair);
+            users::compare(&mut pair);
+        }
+        if recoveries == 1 {
+            events::compare(&mut pair, EPISODES);
         }
         if recoveries < 2 {
             let commands = script::large_hash(&mut pair.random);
@@ -113,6 +127,7 @@ fn assert_all_are_scripted(ours: &mut Wire) {
         channels::COMMANDS,
         families::COMMANDS,
         functions::COMMANDS,
+        users::COMMANDS,
         NOT_COMPARED,
     ];
     let scripted: Vec<_> = templates

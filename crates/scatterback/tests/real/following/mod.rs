@@ -1,9 +1,9 @@
 //! `scatterback follow`, with Valkey as the source.
 
-mod running;
 mod switching;
 
 use crate::harness::eventually;
+use crate::running::Running;
 use crate::snapshots::{
     OnDrop, assert_same, empty_cluster, read_cluster, run, say, succeed, sum, tool,
     write_every_type,
@@ -11,7 +11,6 @@ use crate::snapshots::{
 use crate::traffic::connect;
 use crate::valkey::{Valkey, ValkeyCluster};
 use redis::cmd;
-use running::Running;
 use rustix::process::Signal;
 use scatterback_protocol::Slot;
 use std::io::{Read, Write};

@@ -24,12 +24,14 @@ fn the_manuals_commands_move_data_in_and_out_again() {
     ] {
         say(&mut source.connection, line);
     }
+    let mut mirrored = Valkey::start(None);
     let blocks = MANUAL
         .split("```sh\n")
         .skip(1)
         .flat_map(|it| it.split("```").next());
     let script = String::from_iter(blocks)
         .replace("10.0.1.1:6379", &source.addr.to_string())
+        .replace("10.0.2.1:6379", &mirrored.addr.to_string())
         .replace(
             "10.0.0.1:7000",
             &target.cluster.client_addrs()[0].to_string(),
@@ -53,6 +55,7 @@ fn the_manuals_commands_move_data_in_and_out_again() {
     );
     let (expected, file) = (source.read(), folder.path().join(Path::new(dir).join(name)));
     assert_same(&read_cluster(&target), &expected);
+    assert_same(&mirrored.read(), &expected);
     assert_same(&Valkey::start(Some(&file)).read(), &expected);
     let words = ["--for", "redis", "--to", "redis"];
     succeed(tool("snapshot", &target.cluster.client_addrs(), &words).current_dir(&folder));

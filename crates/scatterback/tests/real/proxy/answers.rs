@@ -27,8 +27,7 @@ fn it_answers_as_valkey_does_where_it_once_did_not() {
             "'client|reply' not allowed inside a transaction",
         ),
         ("*1\rx", "invalid CRLF in request"),
-        ("SUBSCRIBE a __keyevent@0__:expired", "would get no events"),
-        ("PSUBSCRIBE __key*__:*", "would get no events"),
+        ("PSUBSCRIBE __key*__:*", "psubscribe __key*__:* :1"),
         ("PSUBSCRIBE *", "psubscribe * :1"),
     ] {
         let replies = proxy.connect().ask(requests);

@@ -63,7 +63,7 @@ fn the_slow_log_and_the_list_of_clients_show_who_has_kept_the_nodes_busy() {
     let (entries, length) = (line.ask("SLOWLOG GET -1"), line.ask("SLOWLOG LEN"));
     assert!(
         keys.iter()
-            .all(|it| entries.contains(&format!("EVAL {it} "))),
+            .all(|it| entries.contains(&format!("EVAL for i = 1, 2e6 do end 1 {it} "))),
         "{entries}"
     );
     assert!(length[1..].parse::<u32>().unwrap() >= 3);
@@ -71,7 +71,28 @@ fn the_slow_log_and_the_list_of_clients_show_who_has_kept_the_nodes_busy() {
     let emptied = line.ask("CONFIG SET slowlog-log-slower-than -1;SLOWLOG RESET;SLOWLOG LEN");
     assert_eq!(emptied, "+OK +OK :0");
     let clients = proxy.connect().ask("CLIENT LIST");
-    assert!(clients.contains(" tot-cmds=11 cmd=slowlog "), "{clients}");
+    let is_it = |it: &str| it.contains(" cmd=slowlog ") && it.contains(" tot-cmds=11");
+    assert!(clients.split("id=").any(is_it), "{clients}");
+}
+
+#[test]
+fn a_command_may_have_hundreds_of_thousands_of_keys() {
+    let (proxy, _fixture) = start();
+    let keys = Vec::from_iter((0..140_000).map(|it| format!("t{it}")));
+    proxy.connect();
+    let mut client = crate::traffic::connect(proxy.addr, crate::harness::TIMEOUT).unwrap();
+    for key in keys.iter().step_by(10_000) {
+        redis::Cmd::set(key, key).exec(&mut client).unwrap();
+    }
+    let found: Vec<Option<String>> = redis::cmd("MGET").arg(&keys).query(&mut client).unwrap();
+    let expected = (0..)
+        .zip(&keys)
+        .map(|(at, key)| (at % 10_000 == 0).then(|| key.clone()));
+    assert!(found.into_iter().eq(expected));
+    assert_eq!(
+        redis::Cmd::sadd("all", &keys).query(&mut client),
+        Ok(140_000)
+    );
 }
 
 /// With these segments, its reply is too long for one receipt.

@@ -2,12 +2,16 @@
 //! crate, and random faults by `scatterback-bench chaos --proxy`.
 
 mod answers;
+mod caches;
+mod events;
 mod families;
 mod games;
 mod jobs;
 mod once;
+mod quotas;
 pub mod rig;
 mod scripts;
+mod table;
 mod threads;
 mod trades;
 

@@ -1,0 +1,77 @@
+//! A tool in the background.
+
+use crate::harness::eventually;
+use rustix::process::{Pid, Signal, kill_process};
+use std::fs;
+use std::process::{Child, Command};
+use tempfile::NamedTempFile;
+
+/// It is killed when it is dropped.
+pub struct Running {
+    process: Child,
+    output: NamedTempFile,
+}
+
+impl Running {
+    pub fn start(command: &mut Command) -> Running {
+        let output = NamedTempFile::new().unwrap();
+        let file = || output.as_file().try_clone().unwrap();
+        let process = command.stdout(file()).stderr(file()).spawn().unwrap();
+        Running { process, output }
+    }
+
+    /// Until a mirror or an archiver has copied all its slots, and follows them.
+    #[track_caller]
+    pub fn await_lag(&mut self) {
+        self.await_saying("behind")
+    }
+
+    #[track_caller]
+    pub fn await_saying(&mut self, text: &str) {
+        eventually(text, || {
+            self.assert_alive();
+            let said = self.said();
+            said.contains(text).then_some(()).ok_or(said)
+        })
+    }
+
+    #[track_caller]
+    pub fn assert_alive(&mut self) {
+        assert!(
+            self.process.try_wait().unwrap().is_none(),
+            "{}",
+            self.said()
+        );
+    }
+
+    #[track_caller]
+    pub fn await_failure(self, complaint: &str) -> String {
+        self.await_end(1, complaint)
+    }
+
+    /// Returns all that it has said.
+    #[track_caller]
+    pub fn await_end(mut self, code: i32, text: &str) -> String {
+        let status = eventually("the tool ends", || {
+            self.process.try_wait().unwrap().ok_or_else(|| self.said())
+        });
+        let said = self.said();
+        assert!(status.code() == Some(code) && said.contains(text), "{said}");
+        said
+    }
+
+    pub fn signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(&self.process), signal).unwrap();
+    }
+
+    pub fn said(&self) -> String {
+        fs::read_to_string(&self.output).unwrap()
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        drop(self.process.kill().and_then(|()| self.process.wait()));
+        println!("{}", self.said());
+    }
+}
