@@ -55,15 +55,18 @@ impl FeatureLevel {
     pub const RELEASE_0_6: FeatureLevel = FeatureLevel(9);
     /// What shortens a read or a recovery, and whatever else a build of level 9 cannot read.
     pub const SHORT_PATHS: FeatureLevel = FeatureLevel(10);
-    /// What carries a heavy load, and whatever else a build of level 10 cannot read.
+    /// What carries a heavy load, and whatever else a build of level 10 cannot read. This is the
+    /// highest level of release 0.6.0.
     pub const HEAVY_LOADS: FeatureLevel = FeatureLevel(11);
+    /// Every message, record and kind of entry that release 0.6.0 cannot read.
+    pub const RELEASE_0_7: FeatureLevel = FeatureLevel(12);
 }
 
 impl FeatureLevels {
     /// `lowest` is the highest level of [`OLDEST_PEER`].
     pub const OF_THIS_BUILD: FeatureLevels = FeatureLevels {
         lowest: FeatureLevel::RELEASE_0_5,
-        highest: FeatureLevel::HEAVY_LOADS,
+        highest: FeatureLevel::RELEASE_0_7,
     };
 
     /// The levels of a process of this build that acts like an older one.
