@@ -7,7 +7,7 @@ use rustix::net::sockopt::socket_peercred;
 use rustix::process::geteuid;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use socket2::SockRef;
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind, Read, Write};
 use std::os::fd::AsRawFd;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::fs::MetadataExt;
@@ -25,19 +25,22 @@ pub fn leave(
     write: impl FnOnce(&mut dyn Write) -> io::Result<()>,
 ) -> io::Result<()> {
     let listener = UnixListener::bind_addr(&address(data_dir)?)?;
+    let (mut closed, closing) = io::pipe()?;
     // SAFETY: the C library keeps its allocator usable in the child, which uses nothing else that another
     // thread could have held. The child never returns, so nothing uses the files that it closes.
     match unsafe { libc::fork() } {
         -1 => Err(io::Error::last_os_error()),
         // SAFETY: as above.
         0 => unsafe {
-            let own = listener.as_raw_fd();
-            for (first, last) in [(0, own - 1), (own + 1, i32::MAX)] {
+            let own = [listener.as_raw_fd(), closing.as_raw_fd()];
+            let (low, high) = (own[0].min(own[1]), own[0].max(own[1]));
+            for (first, last) in [(0, low - 1), (low + 1, high - 1), (high + 1, i32::MAX)] {
                 // With the node's ports or its lock, it would keep the next process from starting.
-                if libc::syscall(libc::SYS_close_range, first, last, 0) != 0 {
+                if first <= last && libc::syscall(libc::SYS_close_range, first, last, 0) != 0 {
                     libc::_exit(1);
                 }
             }
+            drop(closing);
             for signal in [SIGTERM, SIGINT] {
                 libc::signal(signal, libc::SIG_DFL);
             }
@@ -47,7 +50,9 @@ pub fn leave(
         _ => {
             // To free the memory piece by piece would copy the pages that the keeper shares.
             std::mem::forget(write);
-            Ok(())
+            // On a busy machine the keeper may first run after the node has ended, whose ports must be free by then.
+            drop(closing);
+            closed.read_to_end(&mut Vec::new()).map(drop)
         }
     }
 }
@@ -126,4 +131,25 @@ fn name(data_dir: &Path) -> io::Result<String> {
         folder.dev(),
         folder.ino()
     ))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::net::UdpSocket;
+
+    #[test]
+    #[expect(unsafe_code)]
+    fn a_keeper_that_starts_late_has_none_of_the_nodes_ports() {
+        extern "C" fn start_late() {
+            std::thread::sleep(Duration::from_millis(300));
+        }
+        // SAFETY: the handler only sleeps.
+        unsafe { libc::pthread_atfork(None, None, Some(start_late)) };
+        let (folder, port) = (tempfile::tempdir(), UdpSocket::bind("127.0.0.1:0").unwrap());
+        let addr = port.local_addr().unwrap();
+        leave(folder.unwrap().path(), Duration::ZERO, |_| Ok(())).unwrap();
+        drop(port);
+        UdpSocket::bind(addr).unwrap();
+    }
 }
