@@ -32,6 +32,8 @@ pub struct Line {
     debt: u32,
     /// Until then it gets a datagram only when its connection is late, and how often that has happened.
     barred: (Time, u32),
+    /// Its debt ends together with that time.
+    is_debt_barred: bool,
     trip: Peak,
 }
 
@@ -52,7 +54,8 @@ impl Line {
         self.asked.max(self.answered) < wanted
     }
 
-    /// A datagram that a later answer overtakes counts as lost, until its own answer comes after all.
+    /// A datagram that a later answer overtakes counts as lost, until its own answer comes after all. Appends overtake
+    /// many whenever the juror's answering thread is held up, so those answers also lift a bar (journal/crowded-machine.md).
     pub fn hear(&mut self, ticket: Time, is_datagram: bool, timing: Timing, now: Time) {
         let passed = self.owed.partition_point(|&it| it <= ticket);
         self.debt = (self.debt).saturating_add(passed as u32 * ANSWERS_PER_LOSS);
@@ -61,6 +64,9 @@ impl Line {
         if is_datagram {
             self.debt = self.debt.saturating_sub(ANSWERS_PER_LOSS + 1);
             self.answers_datagrams = true;
+            if now < self.barred.0 && self.debt <= LOSSES_MAX * ANSWERS_PER_LOSS / 2 {
+                self.barred = (now, self.barred.1 - 1);
+            }
         }
         if is_datagram || ticket == self.asked_by_connection {
             let trip = (now - ticket).min(timing.silence());
@@ -108,7 +114,9 @@ impl Line {
     fn review_losses(&mut self, timing: Timing, now: Time) {
         let ((until, times), pauses) = (self.barred, timing.without_datagrams());
         if now < until {
-            (self.debt, self.answers_datagrams) = (0, false);
+            self.answers_datagrams = false;
+        } else if std::mem::take(&mut self.is_debt_barred) {
+            self.debt = 0;
         } else if self.debt > LOSSES_MAX * ANSWERS_PER_LOSS {
             let times = if now < until + pauses.longest {
                 times
@@ -116,6 +124,7 @@ impl Line {
                 0
             };
             self.barred = (now + pauses.pause(times), times.saturating_add(1));
+            self.is_debt_barred = true;
         }
     }
 }
@@ -148,6 +157,30 @@ mod tests {
         assert_eq!(ask_often(|it| it % 200 == 0), (600_000, 0));
         let (datagrams, others) = ask_often(|it| it % 10 == 0);
         assert!(datagrams < 600 && others > 599_000, "{datagrams}, {others}");
+    }
+
+    #[test]
+    fn datagrams_that_were_only_overtaken_are_used_again_at_once() {
+        let (timing, mut line) = (Timing::default(), Line::default());
+        line.hear(Time(1), true, timing, Time(1));
+        let mut times = (1..).map(|it| Time(it * 100_000));
+        for _ in 0..3 {
+            let mut overtaken = Vec::new();
+            for now in times.by_ref().take(30) {
+                overtaken.extend(
+                    line.ask(now, (None, false), timing, now)
+                        .datagram
+                        .then_some(now),
+                );
+                line.hear(now, false, timing, now);
+            }
+            assert!(!line.answers_datagrams && overtaken.len() < 10);
+            let now = times.next().unwrap();
+            (overtaken.into_iter()).for_each(|it| line.hear(it, true, timing, now));
+            let ways = line.ask(now, (None, false), timing, now);
+            assert!(ways.datagram && !ways.connection);
+            line.hear(now, true, timing, now);
+        }
     }
 
     #[test]
