@@ -2,7 +2,7 @@
 
 use super::monitoring::SCRAPE_CONFIG;
 use super::plan::Plan;
-use super::process::{self, find_running, write_json, write_processes};
+use super::process::{self, find_running, pause_child, write_json, write_processes};
 use super::proxy::with_proxy;
 use super::{Credentials, Process, Role, Settings};
 use crate::private::make_private_dir;
@@ -353,8 +353,9 @@ impl Cluster {
         Pid::from_raw(children.split_whitespace().find(is_watcher)?.parse().ok()?)
     }
 
+    /// Returns once it has stopped.
     pub fn pause(&self, name: &str) -> anyhow::Result<()> {
-        self.signal(name, Signal::STOP)
+        Ok(pause_child(self.child(name)?)?)
     }
 
     pub fn pid_of(&self, name: &str) -> Option<Pid> {
@@ -421,13 +422,14 @@ impl Cluster {
         self.children.clear();
     }
 
-    /// A child's pid cannot go to another process before we have waited for it.
     fn signal(&self, name: &str, signal: Signal) -> anyhow::Result<()> {
-        let child = self
-            .children
-            .get(name)
-            .with_context(|| format!("{name} is not running"))?;
-        Ok(kill_process(Pid::from_child(child), signal)?)
+        Ok(kill_process(self.child(name)?, signal)?)
+    }
+
+    /// A child's pid cannot go to another process before we have waited for it.
+    fn child(&self, name: &str) -> anyhow::Result<Pid> {
+        self.pid_of(name)
+            .with_context(|| format!("{name} is not running"))
     }
 
     fn store_awaits_only_an_operator(&self) -> bool {

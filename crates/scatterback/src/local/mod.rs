@@ -26,6 +26,6 @@ pub use process::{Process, Role};
 pub use settings::{Settings, StoreKind};
 
 pub(crate) use process::{admin, find_running};
-pub use process::{kill_in, read_processes, stop_in, write_processes};
+pub use process::{kill_in, pause_child, read_processes, stop_in, write_processes};
 
 pub(crate) const DEFAULT_DIR: &str = "scatterback-data";

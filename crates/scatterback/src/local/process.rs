@@ -7,7 +7,8 @@ use crate::config::ENV_PREFIX;
 use crate::private::write_private;
 use anyhow::{Context, bail, ensure};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
+use rustix::process::{Pid, PidfdFlags, Signal, kill_process, pidfd_open, pidfd_send_signal};
+use rustix::process::{WaitId, WaitIdOptions, waitid};
 use scatterback_protocol::Addr;
 use scatterback_runtime::admin::Admin;
 use serde::{Deserialize, Serialize};
@@ -189,6 +190,15 @@ pub fn stop(running: &[Running]) -> anyhow::Result<()> {
 pub fn terminate(process: &Process) -> anyhow::Result<()> {
     let running = find_running(std::slice::from_ref(process))?;
     signal_and_wait(&Vec::from_iter(&running), Signal::TERM, Duration::MAX);
+    Ok(())
+}
+
+/// Pauses a child of ours, and waits until all of its threads have stopped or it has ended. The signal
+/// alone stops none of them before the first has run, and the others go on answering meanwhile.
+pub fn pause_child(pid: Pid) -> std::io::Result<()> {
+    kill_process(pid, Signal::STOP)?;
+    let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+    rustix::io::retry_on_intr(|| waitid(WaitId::Pid(pid), options))?;
     Ok(())
 }
 

@@ -14,6 +14,7 @@ fn cluster<T>(tls: bool, flags: &[&str], meanwhile: impl Fn(&str) -> T) -> (Secu
         tls,
         auth: tls,
         nodes: 5,
+        rebalance: false,
         ..Secured::settings()
     });
     let mut kept = Vec::new();
@@ -28,26 +29,18 @@ fn cluster<T>(tls: bool, flags: &[&str], meanwhile: impl Fn(&str) -> T) -> (Secu
         secured.cluster.restart_with(&node.name, argv).unwrap();
         secured.cluster.wait_until_ready(|_| Ok(())).unwrap();
     }
+    eventually("the restarts have moved their last slot", || {
+        let status = secured.cluster.status().unwrap();
+        let moves = (status.slots_moving, status.recoveries.len());
+        (moves == (0, 0)).then_some(()).ok_or(moves)
+    });
     secured.set(KEY, "value");
     (secured, kept)
 }
 
 /// Reads so often on each of so many connections. Returns how many answers the master has had for
 /// that by datagram, how many over connections, and how many reads it has left to their sender's witnesses.
-///
-/// Slots still move after the restarts, and a master counts only the reads that it has served.
 fn read(secured: &Secured, connections: usize, reads: usize) -> [u64; 3] {
-    eventually("one master serves all the reads", || {
-        let [ways @ .., served] = read_once(secured, connections, reads);
-        match served >= (connections * reads) as u64 {
-            true => Ok(ways),
-            false => Err(served),
-        }
-    })
-}
-
-/// The fourth figure is how many reads the key's master has served.
-fn read_once(secured: &Secured, connections: usize, reads: usize) -> [u64; 4] {
     let connect = async || {
         let (addrs, options) = (
             secured.cluster.client_addrs(),
@@ -83,7 +76,9 @@ fn read_once(secured: &Secured, connections: usize, reads: usize) -> [u64; 4] {
             }
         }
         let after = count(&observer).await;
-        [0, 1, 2, 3].map(|way| after[way].saturating_sub(before[way]))
+        let [ways @ .., served] = [0, 1, 2, 3].map(|way| after[way] - before[way]);
+        assert_eq!(served, (connections * reads) as u64);
+        ways
     })
 }
 

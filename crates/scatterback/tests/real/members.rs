@@ -114,6 +114,13 @@ impl Members {
         format!("{}:{path}", dir.display())
     }
 
+    pub fn pause(&self, members: &[usize]) {
+        for &member in members {
+            let child = self.children[member].as_ref().unwrap();
+            scatterback::local::pause_child(Pid::from_child(child)).unwrap();
+        }
+    }
+
     pub fn signal(&self, members: &[usize], signal: Signal) {
         for &member in members {
             let child = self.children[member].as_ref().unwrap();

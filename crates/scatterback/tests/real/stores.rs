@@ -43,7 +43,7 @@ fn etcd_goes_on_without_any_two_members() {
     let (mut members, mut written) = (Members::start(), Vec::new());
     let mut store = members.store(&ALL);
     for pair in [[0, 1], [2, 3], [4, 0]] {
-        members.signal(&pair, Signal::STOP);
+        members.pause(&pair);
         write_more(&mut *store, &mut written);
         members.signal(&pair, Signal::CONT);
         members.expect_everywhere(&written);
@@ -254,7 +254,7 @@ fn better_logs_are_not_waited_for_if_a_running_member_has_all_that_they_have() {
 #[test]
 fn better_logs_are_waited_for_if_the_running_members_lack_their_commits() {
     let (mut members, mut written) = (Members::start(), Vec::new());
-    members.signal(&[3, 4], Signal::STOP);
+    members.pause(&[3, 4]);
     copy(&members.data_dir(2), &members.dir.path().join("copy"));
     let mut store = members.store(&[0, 1, 2]);
     (0..120).for_each(|_| write_more(&mut *store, &mut written));

@@ -438,10 +438,6 @@ mod hidden_pauses {
 
         fn hide_pause(&self, node: &Process, meanwhile: impl FnOnce()) {
             self.secured.cluster.pause(&node.name).unwrap();
-            eventually("it has stopped", || {
-                let stat = fs::read_to_string(format!("/proc/{}/stat", node.pid)).unwrap();
-                stat.contains(") T ").then_some(()).ok_or(stat)
-            });
             let began = Instant::now();
             meanwhile();
             let control = fs::File::options()
@@ -450,9 +446,7 @@ mod hidden_pauses {
                 .open(self.dir.path().join(&node.name));
             let (control, mut hidden) = (control.unwrap(), [0; 8]);
             control.read_exact_at(&mut hidden, 24).unwrap();
-            // Its other threads may have stopped a moment later, and no clock may go back.
-            let hidden = u64::from_le_bytes(hidden)
-                + (began.elapsed().as_nanos() as u64).saturating_sub(20_000_000);
+            let hidden = u64::from_le_bytes(hidden) + began.elapsed().as_nanos() as u64;
             control.write_all_at(&hidden.to_le_bytes(), 24).unwrap();
             self.secured.cluster.resume(&node.name).unwrap();
         }

@@ -113,7 +113,7 @@ fn a_cluster_is_followed_through_a_failover_and_a_migration() {
             say(&mut source.client(), line);
         }
         // A follower that does not keep up holds up no resharding.
-        parts.iter().for_each(|it| it.signal(Signal::STOP));
+        parts.iter().for_each(Running::pause);
         source.migrate(Slot::of(b"b"), [0, 1], || {});
         parts.iter().for_each(|it| it.signal(Signal::CONT));
         source.kill_last_master();

@@ -54,6 +54,10 @@ impl Running {
         said
     }
 
+    pub fn pause(&self) {
+        scatterback::local::pause_child(Pid::from_child(&self.process)).unwrap();
+    }
+
     pub fn signal(&self, signal: Signal) {
         kill_process(Pid::from_child(&self.process), signal).unwrap();
     }

@@ -376,7 +376,6 @@ fn a_rename_across_slots_loses_no_write() {
 
 #[test]
 fn a_waiter_that_has_closed_at_a_paused_proxy_takes_no_job() {
-    use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
     let fixture = Fixture::start_with_fixed_slots(Settings::default());
     let proxy = Proxy::start(&fixture, "");
     let (mut worker, jobs) = (
@@ -388,9 +387,7 @@ fn a_waiter_that_has_closed_at_a_paused_proxy_takes_no_job() {
         let info: String = fixture.ask("node-1", &redis::cmd("INFO")).unwrap();
         info.contains("blocked_clients:1").then_some(()).ok_or(info)
     });
-    let pid = Pid::from_child(&proxy.process);
-    kill_process(pid, Signal::STOP).unwrap();
-    waitpid(Some(pid), WaitOptions::UNTRACED).unwrap();
+    scatterback::local::pause_child(rustix::process::Pid::from_child(&proxy.process)).unwrap();
     drop(worker);
     std::thread::sleep(std::time::Duration::from_millis(300));
     let ask = |command| fixture.ask::<i64>("node-1", &command).unwrap();
