@@ -3,8 +3,8 @@
 use crate::dice::Dice;
 use fastrand::Rng;
 use scatterback_coordinator::ConfirmDisks;
-use scatterback_protocol::Timing;
 use scatterback_protocol::disk::Durability;
+use scatterback_protocol::{FeatureLevel, FeatureLevels, Timing};
 use std::time::Duration;
 
 #[derive(Clone, Debug)]
@@ -56,8 +56,10 @@ pub struct Setup {
     pub crowded: bool,
     /// Receipts are kept so briefly that a retried request may get `-FORGOTTEN`.
     pub forgetful: bool,
-    /// The cluster begins at the lowest feature level, with a mix of old and new builds.
+    /// The cluster begins at `old_level`, with a mix of old and new builds.
     pub mixed_builds: bool,
+    /// The highest feature level of an old build.
+    pub old_level: FeatureLevel,
     pub raise_level_after: Option<Duration>,
     pub spares_max: usize,
     /// Each node has a watcher, which reports its exit unless the machine has lost power.
@@ -245,6 +247,10 @@ impl Setup {
             crowded: rng.one_in(12),
             forgetful: rng.one_in(6),
             mixed_builds: seed % 4 == 3,
+            old_level: [
+                FeatureLevels::OF_THIS_BUILD.lowest,
+                FeatureLevel::HEAVY_LOADS,
+            ][seed as usize / 4 % 2],
             raise_level_after: None,
             spares_max: scatterback_protocol::segment::SPARES_MAX,
             watchers: !rng.one_in(3),
@@ -294,6 +300,7 @@ impl Setup {
             forgetful: false,
             raise_level_after: None,
             mixed_builds: false,
+            old_level: FeatureLevels::OF_THIS_BUILD.lowest,
             spares_max: scatterback_protocol::segment::SPARES_MAX,
             watchers: false,
             replication_threads: false,
