@@ -131,9 +131,9 @@ pub struct Call<'a: 'log, 'log> {
     pub is_map_behind: bool,
     /// Its client has sent `CLIENT ORDERED ON`, as the proxy does.
     pub is_ordered: bool,
-    /// When the request was first run.
-    pub began: Time,
-    /// It has gone on without a count of subscribers that is under way, so this run must be dropped.
+    /// The counts of subscribers that it has asked for.
+    pub totals: &'log mut crate::pubsub::Totals,
+    /// It has gone on without one of those, so this run must be dropped.
     pub lacks_count: bool,
     /// For the commands that publish, or ask about subscribers.
     pub(crate) pubsub: Reach<'log, PubSub>,
@@ -368,7 +368,7 @@ impl<'a> Request<'a> {
             is_repeated: false,
             is_map_behind,
             is_ordered: self.session.is_ordered,
-            began: self.session.front.began.unwrap_or(self.clock.now),
+            totals: &mut self.session.front.totals,
             lacks_count: false,
         }
     }

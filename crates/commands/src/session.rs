@@ -79,6 +79,7 @@ pub struct Front {
     /// What it is blocked for.
     pub wait: Option<Box<Wait>>,
     pub stage: Stage,
+    pub totals: crate::pubsub::Totals,
 }
 
 /// How far a command about the node or the connection has come.
@@ -179,6 +180,7 @@ impl Session {
         self.watched.clear(&mut shared.watches);
         shared.waiters.release(self.origin.client);
         shared.waiters.bells.end_all(self.origin.client);
+        shared.pubsub.give_up_count(self.origin.client);
         if !self.subscribed.is_empty() {
             let ended = (self.origin.client, std::mem::take(&mut self.subscribed));
             shared.ended_subscriptions.push(ended);

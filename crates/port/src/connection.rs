@@ -295,7 +295,11 @@ impl Connection {
                 return Some(Step::Worked(work));
             }
             Stop::Held(slot, cause) => {
-                if let Some(mut until) = self.hold_until(cause, now) {
+                let mut until = self.hold_until(cause, now);
+                if cause == Cause::Counting {
+                    until = self.await_count(until, context.shared);
+                }
+                if let Some(mut until) = until {
                     Mark::RequestHeld.hit();
                     if cause == Cause::Departed {
                         let (departed, client) =
@@ -323,6 +327,16 @@ impl Connection {
             }
         }
         None
+    }
+
+    /// Returns until when the request is held, if it still is.
+    fn await_count(&mut self, until: Option<Time>, shared: &mut Shared) -> Option<Time> {
+        let (pubsub, session) = (&mut shared.pubsub, &mut self.session);
+        let client = session.origin.client;
+        if until.is_none() {
+            pubsub.give_up_count(client);
+        }
+        until.filter(|_| pubsub.begin_count(client, session.requests, &mut session.front.totals))
     }
 
     fn is_in_the_way(&self, shared: &Shared, log: &scatterback_log::Log) -> bool {

@@ -65,7 +65,7 @@ impl Policy {
             Claimed => (long, at_once, Slot, true, Some(BACKED_UP)),
             OwnJob | Reserved => (None, None, Job, false, None),
             OldMap => (short, None, Poll, false, Some("TRYAGAIN this node's map may be old")),
-            Counting => (short, None, Slot, false, Some("TRYAGAIN the subscribers could not be counted in time")),
+            Counting => (long, None, Nothing, false, Some("TRYAGAIN the subscribers could not be counted in time")),
             Guessing => (Some(LOGIN_DELAY), None, Nothing, false, None),
             SameMap | Announcing | NoSlot => (short, None, Slot, false, Some(BACKED_UP)),
         };

@@ -43,7 +43,7 @@ impl PubSub {
     }
 
     pub(crate) fn reply(&mut self, route: Route, message: PubSubMessage, peers: &mut Peers) {
-        if let Some(answer) = self.answer(message, route.via, peers) {
+        if let Some(answer) = self.answer(message, route, peers) {
             peers.send(route, answer);
         }
     }
@@ -51,10 +51,10 @@ impl PubSub {
     fn answer(
         &mut self,
         message: PubSubMessage,
-        via: Option<Addr>,
+        route: Route,
         peers: &Peers,
     ) -> Option<PubSubMessage> {
-        let me = peers.me();
+        let (me, via) = (peers.me(), route.via);
         match message {
             PubSubMessage::Announce {
                 subscriber,
@@ -133,7 +133,7 @@ impl PubSub {
                 poll,
             } => {
                 self.directory.is_in_use = true;
-                return Some(super::census::answer(self, (asker, number), &poll, peers));
+                self.census.note_question(route, (asker, number), poll);
             }
             PubSubMessage::Counted {
                 asker,

@@ -30,7 +30,7 @@
 //! | `outbox` | what is published here, and the replies that wait for it |
 //! | `forwarder`, `stream` | sending that to other nodes, until they have it |
 //! | `counts` | telling a sender who gets its messages here |
-//! | `census` | counting the subscribers on all nodes, for a script or a receipt |
+//! | `census`, `totals` | counting the subscribers on all nodes, for a script or a receipt |
 //! | `witness` | standing in for a silent receiver |
 //! | `peers`, `roll_call` | the other nodes, and asking all of them |
 //! | `hearing` | what to do with each message from another node |
@@ -50,14 +50,15 @@ mod publication;
 mod roll_call;
 mod stream;
 mod subscriptions;
+mod totals;
 mod witness;
 
 pub use announcer::Known;
-pub use census::Total;
 pub use outbox::{Delivered, Publisher};
 pub use peers::Peers;
 pub use publication::{Publication, Stamp, Tally};
 pub use subscriptions::{Delivery, Scope, Share, Subscribed, Subscriptions};
+pub use totals::{Lacking, TooMany, Total, Totals};
 
 use announcer::Announcer;
 use census::{Census, Sources};
@@ -69,7 +70,7 @@ use peers::{Members, Route};
 use scatterback_log::Log;
 use scatterback_probes::Mutant;
 use scatterback_protocol::machine::ClientId;
-use scatterback_protocol::pubsub::{Poll, PubSubMessage};
+use scatterback_protocol::pubsub::PubSubMessage;
 use scatterback_protocol::{ClusterId, LogId, Seq, Slot, Time};
 use std::collections::BTreeMap;
 use subscriptions::Missed;
@@ -153,9 +154,18 @@ impl PubSub {
         *subscribed = Subscribed::default();
     }
 
-    /// The subscribers on all nodes, as of some time after `began`. None until [`Self::take_progress`] says more.
-    pub fn count_all(&mut self, poll: Poll, began: Time) -> Option<Total> {
-        self.census.total(poll, began)
+    /// Takes the totals of the client's request with this number, until [`Self::next_counted`] hands them back with
+    /// what they lack. False if too much is being counted already.
+    pub fn begin_count(&mut self, client: ClientId, request: u64, totals: &mut Totals) -> bool {
+        self.census.begin(client, request, totals)
+    }
+
+    pub fn next_counted(&mut self) -> Option<(ClientId, u64, Totals)> {
+        self.census.next_ended()
+    }
+
+    pub fn give_up_count(&mut self, client: ClientId) {
+        self.census.end(client);
     }
 
     pub fn has_room(&self) -> bool {
@@ -248,11 +258,10 @@ impl PubSub {
             || !self.witness.is_empty()
     }
 
-    /// Whether a subscription or a count that waits may have become ready since the last call.
+    /// Whether a subscription that waits may have become ready since the last call.
     pub fn take_progress(&mut self) -> bool {
         self.announcer.take_progress()
             | self.inbox.take_progress()
-            | std::mem::take(&mut self.census.has_progress)
     }
 
     /// Sends what is due, and returns when to be called again.
@@ -321,6 +330,9 @@ impl PubSub {
         self.directory.follow(peers);
         if !self.members.deaths.is_empty() && self.members.may_have_lost_witnesses(peers) {
             self.inbox.missed.has_all |= peers.is_reliable() && !Mutant::WitnessesNeverDie.is_on();
+        }
+        if !self.members.deaths.is_empty() {
+            self.census.hurry(peers.now);
         }
         for incarnation in std::mem::take(&mut self.members.deaths) {
             self.inbox.note_death(incarnation, peers.now);

@@ -5,7 +5,7 @@ use crate::arguments::help;
 use crate::arguments::{Args, Keyword, integer};
 use crate::glob::Budget;
 use crate::outcome::{Cause, Outcome, SYNTAX, Stop, TOO_MUCH, error_from, refused, wrong_arity};
-use crate::pubsub::{Known, Publication, Scope, Share, Tally, Total};
+use crate::pubsub::{Known, Publication, Scope, Share, Tally, TooMany, Total};
 use crate::request::{Call, Request};
 use crate::session::Stage;
 use crate::view::{LOOKUP_WORK, REQUEST_WORK_MAX, STEP_WORK};
@@ -24,8 +24,12 @@ const NAMES_PER_REQUEST_MAX: usize = 10_000;
 
 pub(crate) const NO_ROOM: Stop = refused("TRYAGAIN too many messages are waiting to be delivered");
 const TOO_MANY: Stop = refused("ERR there are too many subscriptions");
-const TOO_MANY_NAMES: Stop =
-    refused("ERR a script can list at most 1 MiB of channels or patterns: ask outside the script");
+const TOO_MANY_NAMES: Stop = refused(
+    "ERR a script can list at most 1 MiB of channels or patterns at once, and 32 MiB in all: ask outside the script",
+);
+const TOO_MANY_COUNTS: Stop = refused(
+    "ERR a script or transaction can count the subscribers of at most 32 MiB of channels, and ask for 1,024 lists: split it",
+);
 
 pub fn publish(call: &mut Call) -> Outcome {
     publish_message(call, false)
@@ -267,14 +271,13 @@ fn ask_all(
         return Ok(None);
     }
     call.keys.charge(8 * LOOKUP_WORK + 4 * channel.len())?;
-    let (channel, began) = (bytes::Bytes::copy_from_slice(channel), call.began);
     let poll = Poll {
-        channel,
+        channel: bytes::Bytes::copy_from_slice(channel),
         is_sharded,
         has_patterns,
         is_list,
     };
-    let total = call.pubsub.with(|it| it.count_all(poll, began))?;
+    let total = call.totals.ask(poll).map_err(|TooMany| TOO_MANY_COUNTS)?;
     call.lacks_count |= total.is_none();
     Ok(total)
 }

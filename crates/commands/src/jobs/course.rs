@@ -466,6 +466,7 @@ impl Job {
         let mut outcome = request.on_slot(self.slot, |call| {
             receipts::run_once(call, id, |call| {
                 is_adopted = true;
+                call.totals.lacking = finished.output.lacking.take();
                 finished.stand_in(call)
             })
         });

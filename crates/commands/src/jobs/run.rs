@@ -47,7 +47,6 @@ pub struct Brief {
 }
 
 /// What it takes over from the [`Call`] that the serving thread would have made.
-#[derive(Clone, Copy)]
 pub struct Setting {
     slot: Option<Slot>,
     names_no_key: bool,
@@ -58,7 +57,7 @@ pub struct Setting {
     first_sent_ms: Option<u64>,
     is_map_behind: bool,
     is_ordered: bool,
-    began: scatterback_protocol::Time,
+    totals: crate::pubsub::Totals,
     may_tie: bool,
     may_chunk: bool,
     level: FeatureLevel,
@@ -83,6 +82,8 @@ pub struct Output {
     pub publications: Vec<Publication>,
     pub named: Named,
     pub stats: Stats,
+    /// The counts of subscribers for which it must run again.
+    pub lacking: Option<Box<crate::pubsub::Lacking>>,
 }
 
 impl<T> Reach<'_, T> {
@@ -108,7 +109,7 @@ impl Setting {
             first_sent_ms: call.first_sent_ms,
             is_map_behind: call.is_map_behind,
             is_ordered: call.is_ordered,
-            began: call.began,
+            totals: call.totals.clone(),
             may_tie: call.keys.may_tie,
             may_chunk: call.keys.may_chunk,
             level: call.keys.level,
@@ -130,7 +131,7 @@ impl Brief {
         let mut reply = Reply::of_at_most(self.reply_bytes_max);
         reply.resp3 = setting.resp3;
         let (mut stats, mut named) = (Stats::default(), Named::default());
-        let (mut sandbox, mut ledger) = (None, Ledger::default());
+        let (mut sandbox, mut ledger, mut totals) = (None, Ledger::default(), setting.totals);
         let mut call = Call {
             data: datatypes::Call {
                 args: &[],
@@ -152,7 +153,7 @@ impl Brief {
             is_repeated: false,
             is_map_behind: setting.is_map_behind,
             is_ordered: setting.is_ordered,
-            began: setting.began,
+            totals: &mut totals,
             lacks_count: false,
             pubsub: Reach::Borrowed(&self.pubsub),
             scripts: Reach::Borrowed(&self.scripts),
@@ -187,6 +188,7 @@ impl Brief {
             publications,
             named,
             stats,
+            lacking: totals.lacking,
         };
         Report {
             plan,

@@ -73,16 +73,19 @@ impl Clients {
     /// Runs again the subscriptions and counts that wait, if they may be answered now. Returns whether there
     /// were any.
     fn wake_subscribing(&mut self) -> bool {
-        if !self.shared.pubsub.take_progress() {
-            return false;
+        let mut waiting = Vec::new();
+        while let Some((client, request, totals)) = self.shared.pubsub.next_counted() {
+            let connection = self.connections.get_mut(client);
+            if let Some(connection) = connection.filter(|it| it.session.requests == request) {
+                connection.session.front.totals = totals;
+                waiting.push(client);
+            }
         }
-        let is_subscribing = |client: &ClientId| {
-            matches!(
-                self.scheduler.cause_of(*client),
-                Some(Cause::Announcing | Cause::Counting)
-            )
-        };
-        let waiting: Vec<_> = self.scheduler.held().filter(is_subscribing).collect();
+        if self.shared.pubsub.take_progress() {
+            let is_subscribing =
+                |it: &ClientId| self.scheduler.cause_of(*it) == Some(Cause::Announcing);
+            waiting.extend(self.scheduler.held().filter(is_subscribing));
+        }
         waiting.iter().for_each(|&client| self.schedule(client));
         !waiting.is_empty()
     }
