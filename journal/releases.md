@@ -20,3 +20,4 @@ The first three releases got their numbers afterwards. Their programs all call t
 | 0.3.0 | `b3de0489135990b289102f7822c0462f4b4c985c` | 2027-01-08 | Let a stopwatch survive a clock that goes back, and list the expected failures anew |
 | 0.4.0 | `6d0e8037e36c4dd04c471d9efcc652b372f4ab63` | 2027-01-08 | Count a sure spare among the disks that remember a head |
 | 0.5.0 | `add6269354a411dcc239a6331a1c9905275d150b` | 2027-01-10 | Undo the dating of a Unix socket's close, which dropped unread writes |
+| 0.6.0 | `88878fe30920c89a2ec09b447c251ad841e33490` | 2027-01-10 | Count a client's confirmations only where one master has served all its reads |
