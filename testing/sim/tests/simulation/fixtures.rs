@@ -15,6 +15,7 @@ use scatterback_protocol::functions::{Function, Functions, FunctionsMessage, Lib
 use scatterback_protocol::level::OLDEST_PEER;
 use scatterback_protocol::map::MapChange;
 use scatterback_protocol::message::{Message, ToBackup, ToCoordinator, ToNode, decode, encode};
+use scatterback_protocol::pubsub::{Count, Name, Poll, PubSubMessage};
 use scatterback_protocol::segment::{Digest, SegmentInfo};
 use scatterback_protocol::store::{StoreReply, StoreRequest};
 use scatterback_protocol::trade::{self, Claim, TradeId, TradeMessage, TradeStep};
@@ -84,6 +85,26 @@ fn rare_messages() -> Vec<Message> {
         ToCoordinator::Functions(functions.into()).into(),
         ToNode::Functions(FunctionsMessage::WhichRevision).into(),
         ToNode::Functions(FunctionsMessage::Revision(2, Some(vec![assignment]))).into(),
+        PubSubMessage::Count {
+            asker: log,
+            number: 2,
+            poll: Poll {
+                channel: "room:*".into(),
+                is_sharded: false,
+                has_patterns: true,
+                is_list: true,
+            },
+        }
+        .into(),
+        PubSubMessage::Counted {
+            asker: log,
+            number: 2,
+            by: incarnation,
+            count: Count::default(),
+            others: Some(vec![scatterback_protocol::NodeId(3)]),
+            names: Some(vec![Name("room:1".into())]),
+        }
+        .into(),
         ToBackup::CheckPrefix { log, prefix }.into(),
         ToNode::MoveProposed.into(),
         scatterback_protocol::message::ToMaster::LinkTested {
