@@ -130,8 +130,8 @@ pub trait ClientPort {
     /// that, hang-ups count in the order in which they are told.
     fn date_hang_up(&mut self, client: ClientId, at: Time);
 
-    /// Connections that came after this time wait to be accepted, and may have hung up. It is
-    /// [`Time::NEVER`] at first, and whenever none waits.
+    /// Hang-ups from after this time may not have been told, as when connections wait to be accepted. It is
+    /// [`Time::NEVER`] at first, and whenever nothing waits.
     fn set_hang_ups_told_until(&mut self, until: Time);
 
     /// For a client whose connection is broken: whether the rest of its input is to run all the same.

@@ -26,7 +26,7 @@ use scatterback_protocol::door;
 use scatterback_protocol::machine::{ClientId, ClientPort};
 use scatterback_protocol::stamp::GRACE;
 use socket::{READ_BYTES_MAX, Socket, Sockets, WRITE_BYTES_MAX};
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io::{ErrorKind, IoSlice, Write};
 use std::os::fd::AsRawFd;
 
@@ -37,6 +37,8 @@ const READS_PER_TURN_MAX: usize = 256;
 const READS_PER_CROWDED_TURN_MAX: usize = 1024;
 /// To answer a TLS hello takes as long as a hundred reads.
 const HELLOS_PER_TURN_MAX: usize = 4;
+/// More than a turn accepts, so that a flood of brief connections leaves none behind.
+const HANG_UPS_PER_TURN_MAX: usize = 320;
 /// To end a connection takes as long as ten.
 const ENDINGS_PER_TURN_MAX: usize = 32;
 const WRITES_PER_TURN_MAX: usize = 512;
@@ -70,10 +72,10 @@ pub struct Clients {
     to_greet: Lobby,
     to_see_off: VecDeque<(usize, Time)>,
     to_write: VecDeque<usize>,
-    /// The sockets whose hang-ups the port has yet to be told of.
-    hung_up: Vec<usize>,
-    /// The same for those that are lent, each with whether it was reset.
-    hung_up_away: Vec<(usize, bool)>,
+    /// The sockets whose hang-ups the port has yet to be told of, each with a time before that.
+    hung_up: VecDeque<(usize, Time)>,
+    /// Those of them that are still open, each with whether it was reset.
+    untold: BTreeMap<usize, bool>,
     almanac: Almanac,
     /// While connections wait to be accepted: how many had ever arrived by each of some times.
     crowds: VecDeque<(u64, Time)>,
@@ -103,8 +105,8 @@ impl Clients {
             to_greet: Lobby::default(),
             to_see_off: VecDeque::new(),
             to_write: VecDeque::new(),
-            hung_up: Vec::new(),
-            hung_up_away: Vec::new(),
+            hung_up: VecDeque::new(),
+            untold: BTreeMap::new(),
             almanac: Almanac::default(),
             crowds: VecDeque::new(),
             accepted_until: Time(0),
@@ -123,7 +125,7 @@ impl Clients {
     pub fn notice(&mut self, key: usize, event: &Event) {
         // Of a socket that is lent, this thread hears only the hang-up.
         if self.sockets.borrower(key).is_some() {
-            return self.hung_up_away.push((key, event.is_error()));
+            return self.note_hang_up(key, event.is_error());
         }
         let Some(socket) = self.sockets.get_mut(key) else {
             return;
@@ -133,26 +135,31 @@ impl Clients {
             socket.idle_at = socket.idle_at.max(self.noticed_before);
         }
         socket.readiness.notice(event);
-        if socket.readiness.ending && !was_ending || event.is_error() && !socket.broken {
-            self.hung_up.push(key);
-        }
+        let is_news = socket.readiness.ending && !was_ending || event.is_error() && !socket.broken;
         socket.broken |= event.is_error();
         if was_full && !socket.readiness.full {
             self.plan_write(key);
         }
+        if is_news {
+            self.note_hang_up(key, event.is_error());
+        }
         self.plan_read(key);
     }
 
-    /// Tells the port of the hang-ups that the events have shown, also on new connections. A turn accepts
-    /// only so many, and later writes then wait for the rest (rule: no-late-writes).
+    fn note_hang_up(&mut self, key: usize, is_reset: bool) {
+        *self.untold.entry(key).or_default() |= is_reset;
+        self.hung_up.push_back((key, self.noticed_before));
+    }
+
+    /// The port has been told of the hang-ups that events had shown by then.
+    #[inline]
+    fn told_until(&self) -> Time {
+        self.hung_up.front().map_or(Time::NEVER, |it| it.1)
+    }
+
+    /// Tells the port of the hang-ups that the events have shown, also on new connections. A turn accepts and
+    /// tells only so many, and later writes then wait for the rest (rule: no-late-writes).
     pub fn find_hang_ups(&mut self, now: Time, port: &mut dyn ClientPort) {
-        for (key, is_reset) in std::mem::take(&mut self.hung_up_away) {
-            self.take_back(key, port);
-            if let Some(socket) = self.sockets.get_mut(key) {
-                (socket.readiness.ending, socket.broken) = (true, socket.broken || is_reset);
-                self.hung_up.push(key);
-            }
-        }
         let streams = match self.tls {
             Some(_) => self.listener.accept_some(now, 4 * HELLOS_PER_TURN_MAX),
             None => self.listener.accept(now),
@@ -160,10 +167,18 @@ impl Clients {
         for stream in streams {
             self.admit(stream, port);
         }
-        for key in std::mem::take(&mut self.hung_up) {
-            match (self.sockets.get(key)).is_some_and(|it| it.stream.awaits_hello()) {
+        for _ in 0..self.hung_up.len().min(HANG_UPS_PER_TURN_MAX) {
+            let (key, before) = self.hung_up.pop_front().expect("it has so many");
+            let Some(is_reset) = self.untold.remove(&key) else {
+                continue;
+            };
+            if self.take_back(key, port) {
+                let socket = &mut self.sockets[key];
+                (socket.readiness.ending, socket.broken) = (true, socket.broken || is_reset);
+            }
+            match self.sockets[key].stream.awaits_hello() {
                 true => self.close(key, port),
-                false => self.look(key, self.noticed_before, port),
+                false => self.look(key, before, port),
             }
         }
         // A listener that has failed counts as empty, or writes would wait for as long as that lasts. Under
@@ -171,7 +186,7 @@ impl Clients {
         if self.listener.due() > now || self.tls.is_some() {
             self.accepted_until = self.noticed_until;
             self.crowds.clear();
-            return port.set_hang_ups_told_until(Time::NEVER);
+            return port.set_hang_ups_told_until(self.told_until());
         }
         let accepted = self.listener.accepted();
         while let Some((_, at)) = self.crowds.pop_front_if(|it| it.0 <= accepted) {
@@ -179,14 +194,14 @@ impl Clients {
         }
         let at = clock::now();
         self.crowds.push_back((self.listener.arrived(), at));
-        port.set_hang_ups_told_until(self.accepted_until);
+        port.set_hang_ups_told_until(self.accepted_until.min(self.told_until()));
     }
 
     /// It must come last before the node is polled.
     #[inline]
     pub fn tell_of_poll(&self, port: &mut dyn ClientPort) {
         let unread_since = self.to_read.front().map_or(Time::NEVER, |it| it.1 + GRACE);
-        port.note_poll(self.noticed_until.min(unread_since));
+        port.note_poll(self.noticed_until.min(unread_since).min(self.told_until()));
     }
 
     /// Returns whether it has read anything.
@@ -229,6 +244,7 @@ impl Clients {
 
     /// The socket had no hang-up at `told_until`, unless that has been told.
     fn look(&mut self, key: usize, told_until: Time, port: &mut dyn ClientPort) {
+        let told_until = told_until.min(self.told_until());
         let Some(socket) = self.sockets.get_mut(key) else {
             return;
         };
@@ -301,8 +317,10 @@ impl Clients {
                 .is_some_and(|it| sent > 0 && !it.in_to_write);
             poll_again |= is_done && self.consider_lending(key, port);
         }
-        let has_read_all =
-            self.to_read.is_empty() && self.to_greet.is_empty() && self.to_see_off.is_empty();
+        let has_read_all = self.to_read.is_empty()
+            && self.to_greet.is_empty()
+            && self.to_see_off.is_empty()
+            && self.hung_up.is_empty();
         if !poll_again && has_read_all && self.to_write.is_empty() {
             self.listener.due()
         } else {
@@ -525,6 +543,7 @@ impl Clients {
         self.strangers_bytes -= self.sockets.remove(key).bytes_as_stranger.unwrap_or(0);
         self.strangers.leave(key);
         self.to_greet.leave(key);
+        self.untold.remove(&key);
         port.close(ClientId(key));
     }
 }
