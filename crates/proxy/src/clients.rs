@@ -11,9 +11,12 @@ use crate::ending::Ending;
 use crate::seats::Guest;
 use crate::threads::Common;
 use scatterback_client::Error;
+use scatterback_protocol::Time;
 use scatterback_spec::Command as Entry;
+use scatterback_spec::guesses::Guesser;
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::net::{IpAddr, SocketAddr};
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicIsize, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
@@ -79,6 +82,8 @@ pub struct Client {
     has_departed: Cell<bool>,
     /// The part of `bytes` that its unanswered requests take.
     request_bytes: Cell<usize>,
+    /// The part that it shares with other subscribers.
+    shared_bytes: Cell<usize>,
     all: Rc<Clients>,
 }
 
@@ -127,6 +132,7 @@ impl Clients {
             is_dismissed: Latch::default(),
             has_departed: Cell::new(false),
             request_bytes: Cell::new(0),
+            shared_bytes: Cell::new(0),
             all: self.clone(),
         });
         (self.by_id.borrow_mut()).insert(client.id, Rc::downgrade(&client));
@@ -216,6 +222,19 @@ impl Clients {
         self.adjust(Sum::Unsent, before, after)
     }
 
+    /// A [message](crate::message) has come or gone.
+    pub fn adjust_shared(&self, before: usize, after: usize) {
+        self.adjust(Sum::Held, before, after);
+        if after > before && self.is_over_limit() {
+            self.evict_largest();
+        }
+    }
+
+    #[inline]
+    fn is_over_limit(&self) -> bool {
+        self.bytes() > self.bytes_max + self.sum(Sum::Lingering)
+    }
+
     /// Returns when memory is no longer short.
     pub async fn await_relief(&self) {
         self.is_relief_awaited.set(true);
@@ -237,21 +256,9 @@ impl Clients {
     }
 
     fn evict(&self, id: Option<u64>) {
-        let (client, memory) = (
-            id.and_then(|it| self.by_id.borrow().get(&it)?.upgrade()),
-            &self.common.memory,
-        );
-        if let Some(client) = client.filter(|it| !it.killed.is_set()) {
-            tracing::warn!(
-                addr = client.addr,
-                bytes = client.bytes(),
-                "closing the client that holds most memory"
-            );
-            memory.evictions.fetch_add(1, Relaxed);
-            client.kill();
-            self.tell_others();
-        }
-        memory.is_evicting.store(false, SeqCst);
+        let client = id.and_then(|it| self.by_id.borrow().get(&it)?.upgrade());
+        client.inspect(|it| it.evict());
+        self.common.memory.is_evicting.store(false, SeqCst);
     }
 }
 
@@ -333,7 +340,7 @@ impl Client {
         let lingering = || match (self.has_departed.get(), self.killed.is_set()) {
             (false, _) => 0,
             (true, false) => self.request_bytes(),
-            (true, true) => self.bytes(),
+            (true, true) => self.bytes() - self.shared_bytes.get(),
         };
         let (before, result) = (lingering(), change());
         if self.has_departed.get() {
@@ -347,12 +354,49 @@ impl Client {
         let all = &self.all;
         self.change(|| (self.guest.bytes).store(self.bytes() + after - before, Relaxed));
         all.adjust(Sum::Held, before, after);
-        if after > before
-            && all.bytes() > all.bytes_max + all.sum(Sum::Lingering)
-            && !self.killed.is_set()
-        {
+        if after > before && all.is_over_limit() && !self.killed.is_set() {
             all.evict_largest();
         }
+    }
+
+    pub fn adjust_shares(&self, before: usize, after: usize) {
+        self.shared_bytes.update(|it| it + after - before);
+        (self.guest.bytes).store(self.bytes() + after - before, Relaxed);
+    }
+
+    /// Evictions take one client at a time, which one message to many can outrun. Beyond that slack, this one is
+    /// evicted if it would hold more than its share with so many further bytes.
+    pub fn has_room_for(&self, bytes: usize) -> bool {
+        let all = &self.all;
+        let is_overrun = all.bytes() > all.bytes_max + all.bytes_max / 8;
+        if is_overrun && self.bytes() + bytes > all.share_bytes {
+            self.evict();
+        }
+        !self.killed.is_set()
+    }
+
+    fn evict(&self) {
+        if !self.killed.is_set() {
+            tracing::warn!(
+                addr = self.addr,
+                bytes = self.bytes(),
+                "closing the client that holds most memory"
+            );
+            self.all.common.memory.evictions.fetch_add(1, Relaxed);
+            self.kill();
+            self.all.tell_others();
+        }
+    }
+
+    /// Whether its address has given many wrong passwords lately.
+    pub fn is_guessing(&self, now: Time) -> bool {
+        let (guesses, ip) = (crate::lock(&self.all.common.guesses), self.ip());
+        let is_from = |is_logged_in| guesses.are_many_from(Guesser { ip, is_logged_in }, now);
+        is_from(false) || is_from(true)
+    }
+
+    pub fn ip(&self) -> Option<IpAddr> {
+        self.addr.parse().ok().map(|it: SocketAddr| it.ip())
     }
 }
 

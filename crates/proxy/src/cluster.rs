@@ -36,7 +36,7 @@ pub struct Cluster {
     /// How long a request is tried.
     pub timeout: Duration,
     pub home: Rc<Home>,
-    clients: Rc<Clients>,
+    pub clients: Rc<Clients>,
     /// The node that last answered a question that any node could.
     pub answerer: Cell<Option<Node>>,
     pub departures: RefCell<Departures<Node>>,

@@ -94,6 +94,7 @@ impl Foresight {
                 pipeline.foresee(self.request, slot, &keys)
             });
         }
-        self.may_write || !Entry::named(name).is_some_and(|it| it.has(Trait::LogsIn))
+        let is_last = request.len() == self.parser.extent();
+        self.may_write || is_last || !Entry::named(name).is_some_and(|it| it.has(Trait::LogsIn))
     }
 }

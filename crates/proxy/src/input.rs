@@ -250,6 +250,10 @@ impl Input {
     async fn foresee(&self, at: Position<'_>) {
         let (seat, client) = (&self.pipeline.host, self.pipeline.host.output.client());
         seat.has_hung_up.wait().await;
+        // Its login waits for longer than others' writes would, and is most likely wrong.
+        if !at.may_write && client.is_guessing(seat.cluster.time()) {
+            self.pipeline.note_rest_seen();
+        }
         let is_news = |it: &(_, bool)| at.may_write && !it.1;
         if self.pipeline.has_unseen_rest()
             && self.state.borrow().foresight.as_ref().is_none_or(is_news)

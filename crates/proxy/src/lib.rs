@@ -17,6 +17,7 @@
 //! | `gates` | how many clients may have requests at an overloaded master |
 //! | `clocks` | reading the cluster's clock |
 //! | `output` | the order of one client's replies |
+//! | `message` | a published message that its subscribers share |
 //! | `commands` | whatever cannot simply be passed on |
 //! | `request` | one request's attempts, for the commands that run in a task |
 //! | [`feeds`] | its subscriptions at the nodes, also without I/O |
@@ -44,6 +45,7 @@ mod last_message;
 mod link;
 mod listener;
 pub mod machine;
+mod message;
 mod outages;
 mod output;
 mod pipeline;

@@ -5,6 +5,7 @@ use crate::commands::plan::MESSAGES_DROPPED;
 use crate::commands::pubsub::MESSAGE_LOST;
 use crate::gates::Pass;
 use crate::machine::{GIVEN_UP, Place};
+use crate::message::{Message, Share};
 use scatterback_protocol::Time;
 use scatterback_resp::frames;
 use std::cell::{Cell, RefCell};
@@ -31,6 +32,8 @@ const SHALLOW_MAX: usize = 16;
 pub const IDLE_BYTES: usize = 1 << 10;
 /// Replies wait in pieces of this size. One growing buffer would leave as much again behind, and be freed only whole.
 const PIECE_BYTES: usize = 64 << 10;
+/// A shorter message is copied, so that it can leave in one write with others.
+const SHARED_BYTES_MIN: usize = 4 << 10;
 
 pub struct Output {
     client: Rc<Client>,
@@ -76,16 +79,23 @@ struct State {
     /// Messages wait until so many requests have been answered.
     messages_after: u64,
     /// Those that wait, each with that number as it was when they came.
-    messages: VecDeque<(u64, Vec<u8>)>,
+    messages: VecDeque<(u64, Piece)>,
     sending_bytes: usize,
+    is_discarded: bool,
     charge: Charge,
 }
 
 #[derive(Default)]
 struct Unsent {
     /// They come before `last`.
-    full: VecDeque<Vec<u8>>,
+    full: VecDeque<Piece>,
+    full_bytes: usize,
     last: Vec<u8>,
+}
+
+enum Piece {
+    Own(Vec<u8>),
+    Shared(Share),
 }
 
 enum Pending {
@@ -108,6 +118,7 @@ impl Output {
                 messages_after: 0,
                 messages: VecDeque::new(),
                 sending_bytes: 0,
+                is_discarded: false,
                 charge: Charge::new(client, 0),
             }),
             has_unsent: Notify::new(),
@@ -182,7 +193,7 @@ impl Output {
             state.pending.pop_front();
             state.first += 1;
             while let Some((_, message)) = state.messages.pop_front_if(|it| it.0 <= state.first) {
-                state.unsent.push(&message);
+                state.unsent.push_piece(message);
             }
             let Some(Pending::Reply(next)) = state.pending.front() else {
                 break;
@@ -234,16 +245,38 @@ impl Output {
         self.fill(self.reserve(0), reply);
     }
 
-    /// For a published message, which belongs to no request.
+    /// For what belongs to no request.
     pub fn interject(&self, message: &[u8]) {
         if !self.client.killed.is_set() {
             let state = &mut *self.state.borrow_mut();
             state.charge.add(message.len());
             match state.messages_after > state.first {
-                true => (state.messages).push_back((state.messages_after, message.to_vec())),
+                true => self.queue(state, Piece::Own(message.to_vec())),
                 false => self.append(&mut state.unsent, message),
             }
         }
+    }
+
+    pub fn deliver(&self, message: &Rc<Message>) {
+        let bytes = message.bytes();
+        let is_copied = bytes.len() < SHARED_BYTES_MIN;
+        if !(self.client).has_room_for(if is_copied { bytes.len() } else { 0 }) {
+            self.discard();
+        } else if is_copied {
+            self.interject(bytes);
+        } else {
+            let piece = Piece::Shared(Share::new(message, &self.client));
+            self.queue(&mut self.state.borrow_mut(), piece);
+        }
+    }
+
+    fn queue(&self, state: &mut State, message: Piece) {
+        if state.messages_after > state.first {
+            return state.messages.push_back((state.messages_after, message));
+        } else if state.unsent.is_empty() {
+            self.has_unsent.notify_one();
+        }
+        state.unsent.push_piece(message);
     }
 
     /// The next request may publish. As in Valkey, its client gets the reply before the message.
@@ -374,32 +407,29 @@ impl Output {
             if self.state.borrow().unsent.is_empty() {
                 self.has_unsent.notified().await;
             }
-            {
-                let state = &mut *self.state.borrow_mut();
-                match state.unsent.full.pop_front() {
-                    Some(piece) => sending = piece,
-                    None => std::mem::swap(&mut sending, &mut state.unsent.last),
-                }
-                state.sending_bytes = sending.len();
-            }
+            let shared = self.state.borrow_mut().unsent.take_next(&mut sending);
+            let bytes = shared.as_ref().map_or(&sending[..], Share::bytes);
+            self.state.borrow_mut().sending_bytes = bytes.len();
             let began = time();
             let written = async {
-                writer.write_all(&sending).await?;
+                writer.write_all(bytes).await?;
                 writer.flush().await
             };
             match written.await {
-                Ok(()) if !sending.is_empty() => after_each(began),
+                Ok(()) if !bytes.is_empty() => after_each(began),
                 Ok(()) => {}
                 Err(_) => self.has_failed.set(),
+            }
+            let state = &mut *self.state.borrow_mut();
+            state.sending_bytes = 0;
+            // What a killed client has discarded is no longer charged.
+            if !state.is_discarded {
+                state.charge.subtract(sending.len());
             }
             sending.clear();
             if sending.capacity() > IDLE_BYTES {
                 sending = Vec::new();
             }
-            let state = &mut *self.state.borrow_mut();
-            state
-                .charge
-                .subtract(std::mem::take(&mut state.sending_bytes));
             self.note_progress();
         }
     }
@@ -416,6 +446,7 @@ impl Output {
     pub fn discard(&self) {
         let state = &mut *self.state.borrow_mut();
         (state.unsent, state.messages) = Default::default();
+        state.is_discarded = true;
         state.charge.set(self.client.request_bytes());
         for pending in &mut state.pending {
             if let Pending::Reply(reply) = pending {
@@ -444,17 +475,53 @@ impl Unsent {
         while let Some((fitting, rest)) = bytes.split_at_checked(PIECE_BYTES - self.last.len()) {
             self.last.reserve_exact(fitting.len());
             self.last.extend_from_slice(fitting);
-            self.full.push_back(std::mem::take(&mut self.last));
+            self.end_piece();
             bytes = rest;
         }
-        if !self.full.is_empty() && !bytes.is_empty() {
+        if matches!(self.full.back(), Some(Piece::Own(_))) && !bytes.is_empty() {
             self.last.reserve_exact(PIECE_BYTES - self.last.len());
         }
         self.last.extend_from_slice(bytes);
     }
 
+    fn push_piece(&mut self, piece: Piece) {
+        match &piece {
+            Piece::Own(bytes) => self.push(bytes),
+            Piece::Shared(share) => {
+                if !self.last.is_empty() {
+                    self.last.shrink_to_fit();
+                    self.end_piece();
+                }
+                self.full_bytes += share.bytes().len();
+                self.full.push_back(piece);
+            }
+        }
+    }
+
+    fn end_piece(&mut self) {
+        self.full_bytes += self.last.len();
+        (self.full).push_back(Piece::Own(std::mem::take(&mut self.last)));
+    }
+
+    /// Unless the next piece is shared, it takes the place of `own`, which is empty.
+    #[inline]
+    fn take_next(&mut self, own: &mut Vec<u8>) -> Option<Share> {
+        match self.full.pop_front() {
+            Some(Piece::Shared(share)) => {
+                self.full_bytes -= share.bytes().len();
+                return Some(share);
+            }
+            Some(Piece::Own(piece)) => {
+                self.full_bytes -= piece.len();
+                *own = piece;
+            }
+            None => std::mem::swap(own, &mut self.last),
+        }
+        None
+    }
+
     fn len(&self) -> usize {
-        self.full.len() * PIECE_BYTES + self.last.len()
+        self.full_bytes + self.last.len()
     }
 
     fn is_empty(&self) -> bool {

@@ -14,7 +14,6 @@ use scatterback_spec::guesses::{Attempt, Guesser, NOT_CHECKED};
 use scatterback_spec::hello::{self, Wish};
 use scatterback_spec::{NOT_AUTHENTICATED, Role};
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 use std::rc::Rc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -179,7 +178,7 @@ impl Identity {
         password: &[u8],
     ) -> Result<(), Error> {
         let guesser = Guesser {
-            ip: self.client.addr.parse().ok().map(|it: SocketAddr| it.ip()),
+            ip: self.client.ip(),
             is_logged_in: self.role.is_some(),
         };
         let by = self.client.user.borrow().clone();

@@ -13,6 +13,7 @@ use crate::last_message::await_all_told;
 use crate::link::{Dial, Link, encode_all};
 use crate::machine::{Link as _, Routes};
 use crate::map::Node;
+use crate::message::Message;
 use crate::pipeline::Pipeline;
 use crate::replies::{self, unless_error};
 use crate::request::{Attempts, Origin};
@@ -74,7 +75,7 @@ struct Listener {
     pipeline: Rc<Pipeline>,
     resp3: bool,
     /// Until its subscription is confirmed, the messages that are to follow that.
-    early: Option<Vec<Rc<[u8]>>>,
+    early: Option<Vec<Rc<Message>>>,
 }
 
 /// One client's subscriptions.
@@ -387,17 +388,16 @@ impl Outside<Option<UserId>> for Driver<'_> {
             return;
         };
         let count = b'3' + u8::from(key.0 == Family::Pattern);
-        let messages = [b'*', b'>'].map(|it| [&[it, count, b'\r', b'\n'], items].concat());
-        let mut shared: [Option<Rc<[u8]>>; 2] = [None, None];
+        let mut forms = [None, None];
         for listener in topic.listeners.borrow_mut().values_mut() {
             let form = usize::from(listener.resp3);
+            let message = forms[form].get_or_insert_with(|| {
+                let bytes = [&[b"*>"[form], count, b'\r', b'\n'], items].concat();
+                Message::new(&self.0.cluster.clients, bytes)
+            });
             match &mut listener.early {
-                None => listener.pipeline.host.output.interject(&messages[form]),
-                Some(early) => early.push(
-                    shared[form]
-                        .get_or_insert_with(|| messages[form][..].into())
-                        .clone(),
-                ),
+                None => listener.pipeline.host.output.deliver(message),
+                Some(early) => early.push(message.clone()),
             }
         }
     }
@@ -542,7 +542,7 @@ impl Subscriptions {
                 count,
             );
             for message in listener.early.take().into_iter().flatten() {
-                self.pipeline.host.output.interject(&message);
+                self.pipeline.host.output.deliver(&message);
             }
         }
         has_all

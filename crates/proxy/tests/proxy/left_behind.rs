@@ -791,6 +791,21 @@ fn a_departed_readers_unseen_input_holds_up_writes_only_for_the_grace() {
     assert!(waited.as_millis() < 30, "the write has waited for a reader");
 }
 
+#[test]
+fn a_stranger_whose_login_is_slow_holds_up_no_write() {
+    for (wrong_before, left) in [(0, "AUTH slow x"), (17, "AUTH slow x;FLUSHALL")] {
+        let (rig, _) = with_roles();
+        let mut client = rig.connect();
+        client.ask("AUTH user read-write;SET k first", 2);
+        (0..wrong_before).for_each(|_| drop(rig.connect().ask("AUTH nobody x", 1)));
+        let _stranger = half_close(rig.connect(), left);
+        rig.await_request("slow", 0);
+        let began = Instant::now();
+        assert_eq!(client.ask("SET k new", 1), "+OK");
+        assert!(began.elapsed().as_millis() < 5, "{left}");
+    }
+}
+
 fn many_wrong_logins() -> String {
     Vec::from_iter((0..17).map(|it| format!("AUTH nobody {it}"))).join(";")
 }

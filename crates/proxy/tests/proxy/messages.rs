@@ -222,6 +222,51 @@ fn only_the_subscribers_that_have_missed_a_message_are_closed() {
     assert_eq!(bystander.read(1), "*3 +message +other +hello");
 }
 
+const MEMORY: usize = 4 << 20;
+
+/// None of the crowd reads meanwhile. Returns it, with the most memory that the proxy has held.
+fn publish_to_crowd(size: usize, messages: usize, bytes: usize) -> (Rig, Vec<Connection>, usize) {
+    let rig = Rig::with(
+        1,
+        |it| (it.buffer_bytes_max, it.clients_max) = (MEMORY, 1000),
+        |_| None,
+    );
+    let mut crowd = Vec::from_iter((0..size).map(|_| rig.connect()));
+    (crowd.iter_mut()).for_each(|it| drop(it.ask("SUBSCRIBE news", 1)));
+    let (feed, mut peak) = (rig.await_request("subscribe news", 0), 0);
+    let message = format!(
+        ">3\r\n+message\r\n+news\r\n${bytes}\r\n{}\r\n",
+        "x".repeat(bytes)
+    );
+    for _ in 0..messages {
+        feed.write(message.as_bytes());
+        sleep(Duration::from_millis(20));
+        peak = peak.max(rig.stats().buffer_bytes);
+    }
+    (rig, crowd, peak)
+}
+
+#[test]
+fn a_large_message_is_in_memory_once_however_many_subscribers_have_yet_to_read_it() {
+    for size in [10, 100] {
+        let (rig, crowd, peak) = publish_to_crowd(size, 2, 500_000);
+        assert!(peak < MEMORY / 2 && rig.stats().evictions == 0, "{peak}");
+        for mut subscriber in crowd {
+            assert!(subscriber.read(2).len() > 1_000_000);
+        }
+        sleep(Duration::from_millis(20));
+        assert!(rig.stats().buffer_bytes < 500_000);
+    }
+}
+
+#[test]
+fn subscribers_that_do_not_read_are_closed_before_their_messages_pass_the_limit() {
+    for (messages, bytes) in [(40, 500_000), (100, 4000)] {
+        let (rig, _crowd, peak) = publish_to_crowd(100, messages, bytes);
+        assert!(peak < MEMORY * 3 / 2 && rig.stats().evictions > 0, "{peak}");
+    }
+}
+
 #[test]
 fn a_subscriber_is_closed_if_its_subscription_cannot_be_renewed() {
     let rig = Rig::new(2, |it| {
