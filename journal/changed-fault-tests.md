@@ -790,3 +790,7 @@ Each file lists the changes and their verdicts. Their second and third readers a
 ## A second reading of the changes for heavy loads
 
 - [review-heavy-loads.md](changed-fault-tests/review-heavy-loads.md)
+
+## Pauses that are complete, and rolls from 0.6.0
+
+- [pauses-and-rolls.md](changed-fault-tests/pauses-and-rolls.md)

@@ -94,6 +94,13 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 
 ## Fixed
 
+- [pause-returns-early](pause-returns-early.md): A test went on before its paused node had stopped
+- [keeper-holds-ports](keeper-holds-ports.md): A keeper that started late still had its node's ports
+- [late-answers-bar-datagrams](late-answers-bar-datagrams.md): Late answers passed for lost datagrams
+- [many-counts](many-counts.md): Counting the subscribers of many channels killed nodes, or never ended
+- [mass-close](mass-close.md): A crowd that closed together got its node declared dead
+- [message-copied-for-each](message-copied-for-each.md): One message took a proxy to 28 times its limit on memory
+- [stranger-holds-writes](stranger-holds-writes.md): Wrong logins slowed every write at a proxy
 - [abandoned-head-kept](abandoned-head-kept.md): A backup whose disk had hung kept the file of an empty head
 - [job-sees-an-earlier-time](job-sees-an-earlier-time.md): A long script saw a time from before the write of one of its keys
 - [old-function-behind-a-cut](old-function-behind-a-cut.md): A dead master ran an old function after its replacement was confirmed

@@ -123,7 +123,9 @@ impl Census {
         let inquiry = self.inquiries.get_mut(&client).expect("it has begun");
         while let Some(next) = inquiry.unasked.first() {
             let is_full = inquiry.rounds.first().is_some_and(|first| {
-                next.is_list || self.rounds[first].poll.is_list || inquiry.rounds.len() >= ROUNDS_MAX
+                next.is_list
+                    || self.rounds[first].poll.is_list
+                    || inquiry.rounds.len() >= ROUNDS_MAX
             });
             if is_full {
                 return;

@@ -260,8 +260,7 @@ impl PubSub {
 
     /// Whether a subscription that waits may have become ready since the last call.
     pub fn take_progress(&mut self) -> bool {
-        self.announcer.take_progress()
-            | self.inbox.take_progress()
+        self.announcer.take_progress() | self.inbox.take_progress()
     }
 
     /// Sends what is due, and returns when to be called again.

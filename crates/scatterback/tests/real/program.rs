@@ -251,3 +251,17 @@ fn a_limit_of_0_keeps_memory_out_of_a_core_dump_that_is_made_all_the_same() {
         "{output:?}"
     );
 }
+
+#[test]
+fn a_paused_child_has_no_running_thread() {
+    let fixture = crate::fixture::Fixture::start(scatterback::local::Settings::default());
+    let pid = fixture.cluster.nodes()[0].pid;
+    for _ in 0..200 {
+        fixture.cluster.pause("node-0").unwrap();
+        for thread in std::fs::read_dir(format!("/proc/{pid}/task")).unwrap() {
+            let stat = std::fs::read_to_string(thread.unwrap().path().join("stat")).unwrap();
+            assert!(stat.contains(") T "), "{stat}");
+        }
+        fixture.cluster.resume("node-0").unwrap();
+    }
+}

@@ -11,6 +11,7 @@ mod commits;
 mod convoys;
 mod coordinators_away;
 mod copysets;
+mod counting;
 mod counts;
 mod cut_links;
 mod cuts;

@@ -1,0 +1,8 @@
+# Pauses that are complete, and rolls from 0.6.0
+
+| test | change | why |
+|---|---|---|
+| Every test that pauses a process | It goes on only when all threads have stopped. | [A thread answered behind the signal.](../bugs/pause-returns-early.md) |
+| `hide_pause` in `real/witnesses.rs` | It hides all of the time since the stop, where it left out 20 ms. | That allowance was for threads that stopped late. |
+| `read` in `real/confirmations.rs` | It measures once, and demands that one master has served every read. The cluster does not rebalance, and the test waits for the restarts' moves. | It repeated its measurement until no slot had moved. |
+| Random seeds with mixed builds | Half begin at level 11, and half at level 8 as all did. Both have the same checks. | Clusters roll from 0.6.0. |
