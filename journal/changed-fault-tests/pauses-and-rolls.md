@@ -6,3 +6,4 @@
 | `hide_pause` in `real/witnesses.rs` | It hides all of the time since the stop, where it left out 20 ms. | That allowance was for threads that stopped late. |
 | `read` in `real/confirmations.rs` | It measures once, and demands that one master has served every read. The cluster does not rebalance, and the test waits for the restarts' moves. | It repeated its measurement until no slot had moved. |
 | Random seeds with mixed builds | Half begin at level 11, and half at level 8 as all did. Both have the same checks. | Clusters roll from 0.6.0. |
+| `roll` in `real/upgrades.rs` | An old release's coordinator may name the level as its reason to stop, and not only a record that it cannot read. Every such process must now give the remedy. | The store of level 12 need not hold a record that 0.6.0 cannot read. |

@@ -294,14 +294,14 @@ fn roll(program: &str, cap: Option<FeatureLevel>) {
     assert_eq!((code, upgrade.level()), (0, LEVELS.highest), "{text}");
     upgrade.traffic.await_writes();
     upgrade.crash(&["node-3"]);
-    // An old release's coordinator meets a record that it cannot read before it learns the level.
     let level = format!("feature level {}", LEVELS.highest);
-    let in_store = match program {
-        PROGRAM => &level,
-        _ => "a record of a higher feature level: run a later build",
-    };
-    for (name, reason) in [("node-0", &*level), ("coordinator-0", in_store)] {
-        upgrade.expect_to_stop(name, Build::Old, reason);
+    for name in ["node-0", "coordinator-0"] {
+        let death = upgrade.expect_to_stop(name, Build::Old, ": run a later build");
+        // An old release's coordinator may meet a record that it cannot read before it learns the level.
+        let has_met_record = program != PROGRAM
+            && name == "coordinator-0"
+            && death.contains("a record of a higher feature level");
+        assert!(death.contains(&level) || has_met_record, "{death}");
         upgrade.start_as(name, Build::New);
         upgrade.fixture.wait_until_ready();
     }
@@ -420,10 +420,10 @@ impl Upgrade {
     }
 
     /// Restarts the process as this build, which must stop and give the reason.
-    fn expect_to_stop(&mut self, name: &str, build: Build, reason: &str) {
+    fn expect_to_stop(&mut self, name: &str, build: Build, reason: &str) -> String {
         assert!(self.fixture.cluster.terminate(name).unwrap().success());
         self.start_as(name, build);
-        await_stop(&mut self.fixture, name, reason);
+        await_stop(&mut self.fixture, name, reason)
     }
 }
 
@@ -453,9 +453,10 @@ fn lay_out(program: &str, cap: Option<FeatureLevel>) -> (Fixture, Vec<Process>) 
     (fixture, old)
 }
 
-fn await_stop(fixture: &mut Fixture, name: &str, reason: &str) {
+fn await_stop(fixture: &mut Fixture, name: &str, reason: &str) -> String {
     let death = eventually("it stops", || fixture.cluster.unasked_death().ok_or(name));
     assert!(death.starts_with(name) && death.contains(reason), "{death}");
+    death
 }
 
 /// In an archive, each line is a command, a tab, and the reply that the release gave.
