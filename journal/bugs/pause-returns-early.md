@@ -8,7 +8,8 @@
 
 **The cause** was the test's. `Cluster::pause` returned when `kill` did, but Linux stops a process's other threads only once the first has run. A port thread answered the observer, which then sent its one `INFO` to a stopped node.
 
-**The fix.** `pause_child` waits with `waitid`, which reports a stop only when all threads have stopped. Every test that pauses a child uses it. The audit's processes are reaped by other threads, so it reads their threads' states instead.
+**The fix.** `pause_child` waits until no thread runs, by their states in `/proc`. Every test that pauses a child uses it, and the audit does the same.
+We first used `waitid`, which reports a stop only when all threads have stopped. But a thread that a test holds with `ptrace` never joins that stop, so that test hung.
 `hide_pause` no longer needs its allowance of 20 ms. We left the benchmark's `compare`, whose processes are not its children, and which judges nothing by the moment of the stop.
 
 **The cost** is the time of a sync that is under way, for each pause.

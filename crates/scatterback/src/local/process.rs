@@ -8,7 +8,6 @@ use crate::private::write_private;
 use anyhow::{Context, bail, ensure};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Pid, PidfdFlags, Signal, kill_process, pidfd_open, pidfd_send_signal};
-use rustix::process::{WaitId, WaitIdOptions, waitid};
 use scatterback_protocol::Addr;
 use scatterback_runtime::admin::Admin;
 use serde::{Deserialize, Serialize};
@@ -197,8 +196,16 @@ pub fn terminate(process: &Process) -> anyhow::Result<()> {
 /// alone stops none of them before the first has run, and the others go on answering meanwhile.
 pub fn pause_child(pid: Pid) -> std::io::Result<()> {
     kill_process(pid, Signal::STOP)?;
-    let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
-    rustix::io::retry_on_intr(|| waitid(WaitId::Pid(pid), options))?;
+    // `waitid` would wait for ever if a debugger holds one of them.
+    for thread in fs::read_dir(format!("/proc/{}/task", pid.as_raw_nonzero()))? {
+        let path = thread?.path().join("stat");
+        let is_running = |stat: String| {
+            (stat.rsplit_once(") ")).is_some_and(|it| it.1.starts_with(['R', 'S', 'D']))
+        };
+        while fs::read_to_string(&path).is_ok_and(is_running) {
+            std::thread::sleep(Duration::from_micros(100));
+        }
+    }
     Ok(())
 }
 
