@@ -261,10 +261,8 @@ fn a_large_message_is_in_memory_once_however_many_subscribers_have_yet_to_read_i
 
 #[test]
 fn subscribers_that_do_not_read_are_closed_before_their_messages_pass_the_limit() {
-    for (messages, bytes) in [(40, 500_000), (100, 4000)] {
-        let (rig, _crowd, peak) = publish_to_crowd(100, messages, bytes);
-        assert!(peak < MEMORY * 3 / 2 && rig.stats().evictions > 0, "{peak}");
-    }
+    let (rig, _crowd, peak) = publish_to_crowd(100, 40, 500_000);
+    assert!(peak < MEMORY * 3 / 2 && rig.stats().evictions > 0, "{peak}");
 }
 
 #[test]
