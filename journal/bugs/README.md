@@ -235,6 +235,8 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [once-stray-given-up](once-stray-given-up.md): The proxy gave up a client's `ONCE` after one broken link
 - [one-address-twice](one-address-twice.md): A node that advertised another's peer address had the sound node declared dead
 - [page-after-a-power-cut](page-after-a-power-cut.md): After a power cut, the page said that the nodes go on serving
+- [reader-moves-the-clock](reader-moves-the-clock.md): A read-only user moves a node's clock for dates
+- [ring-of-one-bucket](ring-of-one-bucket.md): Two fields of a hash get a node declared dead
 - [status-misjudges-the-store](status-misjudges-the-store.md): `status` took a lost store for a new one, and called waiting members silent
 - [roles-share-a-user](roles-share-a-user.md): A node could read the other roles' keys
 - [one-host-many-machines](one-host-many-machines.md): One host could count as several machines
@@ -350,6 +352,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [torn-collections](torn-collections.md): After `accept-loss`, large collections contradicted themselves for good
 - [torn-parts](torn-parts.md): The parts of a snapshot held halves of transactions, and no snapshot was of one instant
 - [torn-transactions](torn-transactions.md): After `accept-loss`, transactions were left half applied
+- [touched-by-the-table](touched-by-the-table.md): An abandoned write undoes a pop or an `HGETEX`, and an `XACK` is dropped for another group's
 - [trade-age-drifts](trade-age-drifts.md): An abandoned write followed a newer request across slots that had waited long
 - [trades-begun-again-for-ever](trades-begun-again-for-ever.md): Trades that only had to wait were thrown away and begun again, for ever
 - [trades-beside-a-missing-segment](trades-beside-a-missing-segment.md): A missing segment made a master refuse every request across slots

@@ -691,6 +691,7 @@ impl<'a> Call<'a, '_> {
         let is_write = command.writes && self.role != Role::ReadOnly;
         let before = self.reply.written().len();
         let puts = self.keys.puts();
+        self.keys.touches.begin(effect::noting(command, is_write));
         let outcome = match Run::of(command) {
             Run::Data(run) => run(&mut self.data),
             Run::Node(run) => run(self),
@@ -716,11 +717,13 @@ impl<'a> Call<'a, '_> {
             effect::note(
                 self.data.named,
                 (command, args),
-                (has_put, has_failed),
+                has_failed,
                 &self.data.reply.written()[before..],
-                &self.data.keys,
+                &mut self.data.keys,
             );
         }
+        // A script goes on after its command.
+        self.keys.touches.begin(effect::noting(command, false));
         if is_write
             && has_put
             && let Some(removal) = command.removal(args)

@@ -123,7 +123,7 @@ impl Shared {
     #[inline]
     pub fn follow_clocks(&mut self, now: Time, host: &mut dyn Host) {
         self.ledger.follow_losses(now, host.log().losses());
-        self.written.clocks.follow(host, self.feature_level);
+        self.written.follow(host, self.feature_level);
         if let Some(time) = self.written.clocks.steady_time(now) {
             scatterback_log::dates::set_time(host.log(), time, self.feature_level);
         }

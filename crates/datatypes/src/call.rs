@@ -16,7 +16,7 @@ pub struct Call<'a: 'log, 'log> {
     pub keys: View<'a, 'log>,
     pub reply: &'log mut Reply,
     pub attempt: Attempt<'a>,
-    /// For the members that it takes without naming them.
+    /// For the entries that a stream counts by their numbers.
     pub named: &'log mut Named,
     /// Only under `ONCE`, when its reply will be kept as a receipt.
     pub first_sent_ms: Option<u64>,

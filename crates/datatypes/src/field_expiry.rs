@@ -46,6 +46,9 @@ pub fn hgetex(call: &mut Call) -> Outcome {
         counted(rest, 1, WRONG_COUNT)?,
     );
     let (hash, new) = (open(call)?, options.deadline(call)?);
+    if options.unit.is_none() {
+        call.keys.touches.ignore_look_ups();
+    }
     change_each(call, hash, names, new, |call, field| {
         call.reply.optional(field.map(|it| it.value));
         options.unit.is_some()

@@ -81,6 +81,7 @@ pub fn hmset(call: &mut Call) -> Outcome {
 
 pub fn hsetnx(call: &mut Call) -> Outcome {
     let (mut hash, name) = (open(call)?, call.args[2]);
+    call.keys.touches.only_creates = true;
     let added = hash.items.get(&mut call.keys, name)?.is_none()
         && set_named_field(call, &mut hash, call.args[3])?;
     call.reply.flag(added);

@@ -1,12 +1,10 @@
 //! The keys and fields that one request's write commands have named, and what they did to them.
 
-use foldhash::fast::FixedState;
 use scatterback_protocol::trade::Removal;
-use std::hash::{BuildHasher, Hash};
 use std::ops::Range;
 
-/// These bits of a hash are free to say what was done.
-pub const MARKS: u64 = 3;
+pub use scatterback_keyspace::view::touches::{MARKS, hash};
+
 /// All of the key, or of the field, was replaced or removed.
 pub const REPLACED: u64 = 1;
 /// Some of the key's fields were written, and it is not known which.
@@ -64,10 +62,6 @@ pub struct Named {
     tidy_bytes: usize,
 }
 
-pub fn hash(name: impl Hash) -> u64 {
-    FixedState::default().hash_one(name) & !MARKS
-}
-
 /// The bits of a [mark](Named::mark_of). Release 0.5.0 sends and reads only the lowest two.
 mod mark {
     pub const REPLACES: u8 = 1;
@@ -123,28 +117,19 @@ impl Named {
         self.keys.extend_from_slice(key);
     }
 
-    /// For the key that was added last.
+    /// For the key that was added last. Each is a hash with its marks.
     #[inline]
-    pub fn add_fields<'a>(&mut self, fields: impl Iterator<Item = &'a [u8]>, are_replaced: bool) {
+    pub fn add_fields(&mut self, fields: impl Iterator<Item = u64>) {
         let name = self.names.last_mut().expect("fields follow their key");
-        name.fields = Fields::Listed;
-        let of = |field| {
-            (
-                name.hash,
-                hash((name.hash, field)) | u64::from(are_replaced),
-            )
-        };
-        self.fields.extend(fields.map(of));
+        for field in fields {
+            if field & TAKEN == 0 {
+                name.fields = Fields::Listed;
+            }
+            self.fields.push((name.hash, field));
+        }
     }
 
-    /// A command has found these members of a key, and has removed them.
-    pub fn note_taken<'a>(&mut self, key: &[u8], members: impl Iterator<Item = &'a [u8]>) {
-        let key = hash(key);
-        self.fields
-            .extend(members.map(|it| (key, hash((key, it)) | TAKEN)));
-    }
-
-    /// The same for too many to list.
+    /// A command has removed too many of this key's fields to list.
     pub fn note_many_taken(&mut self, key: &[u8]) {
         self.add(key, Class::Changes, true);
         self.names.last_mut().expect("it was just added").fields = Fields::Unknown;

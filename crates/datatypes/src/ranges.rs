@@ -66,22 +66,12 @@ pub fn count(call: &mut Call, by: By) -> Outcome {
 }
 
 pub fn remove(call: &mut Call, by: By) -> Outcome {
-    /// A removal of more members counts as a write of all (rule: no-late-writes).
-    const LISTED_MAX: u64 = 128;
     let (bounds, mut set) = (
         Bounds::parse(&mut call.keys, by, call.args[2], call.args[3])?,
         open(call)?,
     );
     let ranks = bounds.ranks(call, &set)?;
     call.reply.integer(ranks.end - ranks.start);
-    match ranks.end - ranks.start {
-        0 => {}
-        1..=LISTED_MAX => {
-            let members = set.items.range(&mut call.keys, ranks.clone())?;
-            (call.named).note_taken(call.args[1], members.iter().map(|it| it.name));
-        }
-        _ => call.named.note_many_taken(call.args[1]),
-    }
     set.items.remove_range(&mut call.keys, ranks)
 }
 

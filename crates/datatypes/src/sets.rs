@@ -43,10 +43,9 @@ pub fn sscan(call: &mut Call) -> Outcome {
 
 pub fn smove(call: &mut Call) -> Outcome {
     let (mut source, member) = (open(call)?, call.args[3]);
-    let mut is_member = false;
+    let is_member = source.get(&mut call.keys, member)?.is_some();
     if source.exists() {
         let mut destination = Collection::open(&mut call.keys, call.args[2], Type::Set)?;
-        is_member = source.get(&mut call.keys, member)?.is_some();
         if is_member && call.args[1] != call.args[2] {
             source.remove(&mut call.keys, member)?;
             destination.put(&mut call.keys, Item::named(member))?;
@@ -64,7 +63,6 @@ pub fn spop(call: &mut Call) -> Outcome {
     let drawn = draw(call, &set, count.unwrap_or(1) as i64)?;
     let names: Vec<_> = drawn.iter().map(|item| item.name).collect();
     set.remove_all(&mut call.keys, &names)?;
-    call.named.note_taken(call.args[1], names.iter().copied());
     match count {
         None => call.reply.optional(names.first().copied()),
         Some(_) => reply_with_set(call, drawn),

@@ -118,6 +118,8 @@ fn add_members(call: &mut Call, options: Options, members: Vec<(&[u8], f64)>) ->
         call.reply.integer(added);
         return Ok(());
     }
+    call.keys.touches.only_creates = options.only_new;
+    call.keys.touches.only_counts = options.increments && !options.only_new;
     set.prefetch(&mut call.keys, &members)?;
     let (mut counted, mut last_score) = (0, None);
     for (name, given) in members {
@@ -228,7 +230,6 @@ pub fn pop(call: &mut Call, end: End) -> Outcome {
     }
     let (count, mut set) = (collections::pop_count(call.args)?, open(call)?);
     let popped = end.pop(call, &mut set.items, count.unwrap_or(1))?;
-    (call.named).note_taken(call.args[1], popped.iter().map(|it| it.name));
     match (count, &popped[..]) {
         (None, &[member]) => reply_with_pair(call, member),
         (_, popped) => reply_with_members(call, popped, true)?,
@@ -246,7 +247,6 @@ pub fn pop_or_block(call: &mut Call, end: End) -> Outcome {
         return blocking::block(call, keys, timeout, Vec::new());
     };
     let popped = end.pop(call, &mut set, 1)?;
-    call.named.note_taken(key, popped.iter().map(|it| it.name));
     call.reply.array(1 + 2 * popped.len());
     call.reply.bulk(key);
     for member in popped {
@@ -262,7 +262,6 @@ fn pop_many<'a>(call: &mut Call<'a, '_>, pop: &MultiPop<'a>) -> Outcome<bool> {
         return Ok(false);
     };
     let popped = pop.end.pop(call, &mut set, pop.count)?;
-    call.named.note_taken(key, popped.iter().map(|it| it.name));
     call.keys.charge(popped.len() * SCORE_WORK)?;
     call.reply.array(2);
     call.reply.bulk(key);

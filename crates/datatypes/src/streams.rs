@@ -86,6 +86,9 @@ pub fn xadd(call: &mut Call) -> Outcome {
         .map(|&[name, value]| Item { name, value })
         .collect();
     stream.append(&mut call.keys, &[StreamEntry { id, fields }])?;
+    if new_id != NewId::Any {
+        stream.note_entry(&mut call.keys, id);
+    }
     let trimmed = options.trim(call, &mut stream)?;
     let added = stream.history().entries_added;
     let gone = added.saturating_sub(stream.len());

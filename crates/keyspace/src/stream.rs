@@ -9,6 +9,7 @@ use crate::item::Item;
 use crate::order::Order;
 use crate::outcome::{Outcome, WRONG_TYPE};
 use crate::view::View;
+use crate::view::touches::Touch;
 use std::fmt;
 use std::ops::{Range, RangeInclusive};
 
@@ -190,8 +191,14 @@ impl<'a: 'log, 'log> Stream<'a, 'log> {
         Ok(())
     }
 
+    /// The running command writes the entry with this id, which it has named.
+    pub fn note_entry(&self, keys: &mut View<'a, 'log>, id: StreamId) {
+        (keys.touches).note(self.items.key(), [(id.ms, id.seq)], Touch::Ended);
+    }
+
     /// Returns whether the entry was there.
     pub fn delete(&mut self, keys: &mut View<'a, 'log>, id: StreamId) -> Outcome<bool> {
+        self.note_entry(keys, id);
         let ranks = self.ranks(keys, id..=id)?;
         if ranks.is_empty() {
             return Ok(false);

@@ -51,6 +51,11 @@ impl Type {
             .copied()
     }
 
+    /// Whether clients write its items by name.
+    pub(crate) fn has_fields(self) -> bool {
+        matches!(self, Type::Hash | Type::Set | Type::SortedSet)
+    }
+
     /// What `TYPE` says of an entry.
     pub fn name_of(kind: Kind, bytes: &[u8]) -> &'static str {
         match Type::of(kind, bytes) {

@@ -4,6 +4,7 @@
 //! must wait for, and collects the writes, which become one record or are dropped together.
 
 mod ending;
+pub mod touches;
 
 pub use crate::summary::{Effects, Summary};
 
@@ -31,6 +32,7 @@ use siphasher::sip::SipHasher13;
 use std::cell::Cell;
 use std::mem::ManuallyDrop;
 use std::sync::Arc;
+use touches::Touches;
 
 /// Work is counted in bytes copied. Finding an entry that is in no cache is like copying this many.
 pub const LOOKUP_WORK: usize = 2048;
@@ -101,6 +103,8 @@ pub struct View<'a: 'log, 'log> {
     pub work_max: usize,
     /// The most that a script may allocate.
     pub bytes_max: usize,
+    /// What the running command has done.
+    pub touches: Touches<'a>,
     /// It stops a request whose work has been priced too low, and keeps a job to its limits.
     pub deadline: Deadline,
     /// What has been charged since the deadline was last looked at.
@@ -251,6 +255,7 @@ impl<'a, 'log> View<'a, 'log> {
             calendar: Calendar::default(),
             level: FeatureLevel::default(),
             hints: &[],
+            touches: Touches::new(arena),
             deadline: Deadline::default(),
             unchecked_work: 0,
             prefetch_work: 0,
@@ -280,7 +285,7 @@ impl<'a, 'log> View<'a, 'log> {
 
     fn expire_fields(&mut self, key: &'a [u8], value: Value<'log>) -> Outcome<Value<'log>> {
         let earlier = self.only_expiries();
-        let Some((value, at_ms)) = Hash::expire(self, key, value)? else {
+        let Some((value, at_ms)) = self.unnoted(|keys| Hash::expire(keys, key, value))? else {
             return Ok(value);
         };
         self.effects.only_expiries = earlier.map(|it| it.max(at_ms));
@@ -367,7 +372,7 @@ impl<'a, 'log> View<'a, 'log> {
                     false => self.count_expired_fields(Hash::unexpired_deadlines(value)),
                 }
                 let earlier = self.only_expiries();
-                self.delete(key);
+                self.unnoted(|keys| keys.delete(key));
                 self.effects.only_expiries = earlier.and(earlier.max(expires_at_ms));
             }
             self.effects.misses += 1;
@@ -523,7 +528,11 @@ impl<'a, 'log> View<'a, 'log> {
         self.effects.work += key_work(key);
         self.effects.only_expiries = None;
         self.effects.only_removes &= matches!(kind, Kind::Tombstone | Kind::Receipts);
-        if let Some(position) = self.position(key) {
+        let position = self.position(key);
+        if kind != Kind::Page {
+            (self.touches).note_write(position.unwrap_or(self.effects.writes.len()));
+        }
+        if let Some(position) = position {
             self.effects.writes[position] = write;
             return;
         }

@@ -207,7 +207,7 @@ impl Command {
             (Effect::Replaces, Keys::First) if self.arity < 0 && args.len() > 3 => {
                 self.has(Trait::Blind) && args.len() == 5 && is_expiry(args[3])
             }
-            _ => self.has(Trait::Blind) || matches!(self.effect, Effect::Sets(_)),
+            _ => self.has(Trait::Blind) || self.effect == Effect::Sets,
         }
     }
 

@@ -1,19 +1,17 @@
 //! The columns that say what a command does.
 
-use scatterback_resp::words::{Args, Keyword};
-
-/// What a write command does to its keys. Most count even if they have changed nothing, since an older write could
-/// still bring about what they were to end.
+/// What a write command means to do to its keys. Most count even if they have changed nothing, since an older write
+/// could still bring about what they were to end. What it really changes counts as well, whatever this says.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Effect {
     /// It writes none, or it is a script, whose commands speak for themselves.
     Nothing,
     /// It only adds to what is there.
     Adds,
-    /// It sets or removes the fields or members that it names.
-    Sets(Fields),
-    /// It adds to their values, or leaves alone those that are there.
-    Counts(Fields),
+    /// It sets or removes the fields or members that it looks up.
+    Sets,
+    /// It adds to their values.
+    Counts,
     /// It replaces each key that it writes. A condition may keep it from writing.
     Replaces,
     Deletes,
@@ -27,19 +25,6 @@ pub enum Effect {
     MaySet,
     /// Anything else.
     Changes,
-}
-
-/// Where a command's fields or members are named.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Fields {
-    /// By this argument alone.
-    At(usize),
-    /// By this argument, and then by one in each so many.
-    From(usize, usize),
-    /// By the last in each group of so many arguments. The groups follow the key and any options.
-    AfterOptions(usize),
-    /// By the first in each group of so many. They follow `FIELDS` and a number.
-    AfterCount(usize),
 }
 
 /// How a write can take elements out of a list, a sorted set or a stream, other than by replacing its key or by
@@ -116,29 +101,6 @@ pub enum Trait {
     LogsIn,
     /// A proxy does not pass it on.
     Internal,
-}
-
-impl Fields {
-    /// Also says whether an option makes it add to them, or leave those alone that are there.
-    pub fn of<'a>(self, args: Args<'a>) -> (impl Iterator<Item = &'a [u8]>, bool) {
-        let is_among = |word: &[u8], all: &[&str]| all.contains(&Keyword::new(word).as_str());
-        let mut is_gentle = false;
-        let (first, stride) = match self {
-            Fields::At(at) => (at, usize::MAX),
-            Fields::From(first, stride) => (first, stride),
-            Fields::AfterOptions(stride) => {
-                let all = ["nx", "xx", "gt", "lt", "ch", "incr"];
-                let options = args[2..].iter().take_while(|it| is_among(it, &all));
-                is_gentle = options.clone().any(|it| is_among(it, &["nx", "incr"]));
-                (1 + options.count() + stride, stride)
-            }
-            Fields::AfterCount(stride) => {
-                let options = args[2..].iter().take_while(|it| !is_among(it, &["fields"]));
-                (4 + options.count(), stride)
-            }
-        };
-        (args.iter().copied().skip(first).step_by(stride), is_gentle)
-    }
 }
 
 impl Effect {

@@ -1,9 +1,7 @@
 //! Every command: the one table behind dispatch, `COMMAND`, the proxy, the Rust client and `docs/commands.md`.
 
 use crate::command::{Command, Reach, read, write};
-use crate::effect::{
-    Does::*, Doings, Effect::*, End::*, Fields::*, Item, Removes::*, Script::*, Trait::*,
-};
+use crate::effect::{Does::*, Doings, Effect::*, End::*, Item, Removes::*, Script::*, Trait::*};
 use crate::messages::Scope::*;
 use scatterback_resp::shape::Keys::{self, All, Counted, First, FirstTwo, NumKeys, Pairs};
 use scatterback_resp::shape::{Split, Timeout};
@@ -56,33 +54,33 @@ macro_rules! with_table { ($reader:ident) => { $reader! {
         Data(bits::setbit) => write(4, First, Changes, "SETBIT key offset bit"),
     }
     "Hashes" {
-        Data(hashes::hdel) => write(-3, First, Sets(From(2, 1)), "HDEL key field [field ...]").is(&[Plain]).seeking(Item::Second),
+        Data(hashes::hdel) => write(-3, First, Sets, "HDEL key field [field ...]").is(&[Plain]).seeking(Item::Second),
         Data(hashes::hexists) => read(3, First, "HEXISTS key field").seeking(Item::Second),
-        Data(field_expiry::set_deadlines, Unit::Seconds) => write(-6, First, Sets(AfterCount(1)), "HEXPIRE key seconds [NX | XX | GT | LT] FIELDS count field [field ...]").seeking(Item::Last),
-        Data(field_expiry::set_deadlines, Unit::UnixSeconds) => write(-6, First, Sets(AfterCount(1)), "HEXPIREAT key unix-s [NX | XX | GT | LT] FIELDS count field [field ...]"),
+        Data(field_expiry::set_deadlines, Unit::Seconds) => write(-6, First, Sets, "HEXPIRE key seconds [NX | XX | GT | LT] FIELDS count field [field ...]").seeking(Item::Last),
+        Data(field_expiry::set_deadlines, Unit::UnixSeconds) => write(-6, First, Sets, "HEXPIREAT key unix-s [NX | XX | GT | LT] FIELDS count field [field ...]"),
         Data(field_expiry::get_deadlines, Unit::UnixSeconds) => read(-5, First, "HEXPIRETIME key FIELDS count field [field ...]"),
         Data(hashes::hget) => read(3, First, "HGET key field").seeking(Item::Second),
         Data(hashes::hgetall) => read(2, First, "HGETALL key"),
-        Data(hashes::hgetdel) => write(-5, First, Sets(AfterCount(1)), "HGETDEL key FIELDS count field [field ...]"),
-        Data(field_expiry::hgetex) => write(-5, First, Takes,
+        Data(hashes::hgetdel) => write(-5, First, Sets, "HGETDEL key FIELDS count field [field ...]"),
+        Data(field_expiry::hgetex) => write(-5, First, Sets,
             "HGETEX key [EX s | PX ms | EXAT unix-s | PXAT unix-ms | PERSIST] FIELDS count field [field ...]").seeking(Item::Last),
-        Data(hashes::hincrby) => write(4, First, Counts(At(2)), "HINCRBY key field increment").is(&[Plain]).seeking(Item::Second),
-        Data(hashes::hincrbyfloat) => write(4, First, Counts(At(2)), "HINCRBYFLOAT key field increment").is(&[Plain]).seeking(Item::Second),
+        Data(hashes::hincrby) => write(4, First, Counts, "HINCRBY key field increment").is(&[Plain]).seeking(Item::Second),
+        Data(hashes::hincrbyfloat) => write(4, First, Counts, "HINCRBYFLOAT key field increment").is(&[Plain]).seeking(Item::Second),
         Data(hashes::hkeys) => read(2, First, "HKEYS key"),
         Data(hashes::hlen) => read(2, First, "HLEN key"),
         Data(hashes::hmget) => read(-3, First, "HMGET key field [field ...]"),
-        Data(hashes::hmset) => write(-4, First, Sets(From(2, 2)), "HMSET key field value [field value ...]").is(&[Plain]),
-        Data(field_expiry::hpersist) => write(-5, First, Sets(AfterCount(1)), "HPERSIST key FIELDS count field [field ...]"),
-        Data(field_expiry::set_deadlines, Unit::Milliseconds) => write(-6, First, Sets(AfterCount(1)), "HPEXPIRE key ms [NX | XX | GT | LT] FIELDS count field [field ...]").seeking(Item::Last),
-        Data(field_expiry::set_deadlines, Unit::UnixMilliseconds) => write(-6, First, Sets(AfterCount(1)), "HPEXPIREAT key unix-ms [NX | XX | GT | LT] FIELDS count field [field ...]"),
+        Data(hashes::hmset) => write(-4, First, Sets, "HMSET key field value [field value ...]").is(&[Plain]),
+        Data(field_expiry::hpersist) => write(-5, First, Sets, "HPERSIST key FIELDS count field [field ...]"),
+        Data(field_expiry::set_deadlines, Unit::Milliseconds) => write(-6, First, Sets, "HPEXPIRE key ms [NX | XX | GT | LT] FIELDS count field [field ...]").seeking(Item::Last),
+        Data(field_expiry::set_deadlines, Unit::UnixMilliseconds) => write(-6, First, Sets, "HPEXPIREAT key unix-ms [NX | XX | GT | LT] FIELDS count field [field ...]"),
         Data(field_expiry::get_deadlines, Unit::UnixMilliseconds) => read(-5, First, "HPEXPIRETIME key FIELDS count field [field ...]"),
         Data(field_expiry::get_deadlines, Unit::Milliseconds) => read(-5, First, "HPTTL key FIELDS count field [field ...]").seeking(Item::Last),
         Data(hashes::hrandfield) => read(-2, First, "HRANDFIELD key [count [WITHVALUES]]"),
         Data(hashes::hscan) => read(-3, First, "HSCAN key cursor [MATCH pattern] [COUNT count] [NOVALUES]"),
-        Data(hashes::hset) => write(-4, First, Sets(From(2, 2)), "HSET key field value [field value ...]").is(&[Plain]).seeking(Item::Second),
-        Data(field_expiry::hsetex) => write(-6, First, Sets(AfterCount(2)),
+        Data(hashes::hset) => write(-4, First, Sets, "HSET key field value [field value ...]").is(&[Plain]).seeking(Item::Second),
+        Data(field_expiry::hsetex) => write(-6, First, Sets,
             "HSETEX key [NX | XX] [FNX | FXX] [EX s | PX ms | EXAT unix-s | PXAT unix-ms | KEEPTTL] FIELDS count field value [field value ...]"),
-        Data(hashes::hsetnx) => write(4, First, Counts(At(2)), "HSETNX key field value").is(&[Plain]).seeking(Item::Second),
+        Data(hashes::hsetnx) => write(4, First, Sets, "HSETNX key field value").is(&[Plain]).seeking(Item::Second),
         Data(hashes::hstrlen) => read(3, First, "HSTRLEN key field"),
         Data(field_expiry::get_deadlines, Unit::Seconds) => read(-5, First, "HTTL key FIELDS count field [field ...]").seeking(Item::Last),
         Data(hashes::hvals) => read(2, First, "HVALS key"),
@@ -118,7 +116,7 @@ macro_rules! with_table { ($reader:ident) => { $reader! {
         Data(lists::rpushx) => write(-3, First, Adds, "RPUSHX key element [element ...]").is(&[Plain]),
     }
     "Sets" {
-        Data(sets::sadd) => write(-3, First, Sets(From(2, 1)), "SADD key member [member ...]").is(&[Plain]).seeking(Item::Second),
+        Data(sets::sadd) => write(-3, First, Sets, "SADD key member [member ...]").is(&[Plain]).seeking(Item::Second),
         Data(collections::reply_with_length, Type::Set) => read(2, First, "SCARD key"),
         Data(algebra::of_sets, Operation::Difference, Use::Reply) => read(-2, All, "SDIFF key [key ...]"),
         Data(algebra::of_sets, Operation::Difference, Use::Store) => write(-3, All, Stores, "SDIFFSTORE destination key [key ...]").is(&[IntoFirst]),
@@ -128,10 +126,10 @@ macro_rules! with_table { ($reader:ident) => { $reader! {
         Data(sets::sismember) => read(3, First, "SISMEMBER key member").seeking(Item::Second),
         Data(sets::smembers) => read(2, First, "SMEMBERS key"),
         Data(sets::smismember) => read(-3, First, "SMISMEMBER key member [member ...]"),
-        Data(sets::smove) => write(4, FirstTwo, Sets(At(3)), "SMOVE source destination member").is(&[IntoLast]),
+        Data(sets::smove) => write(4, FirstTwo, Sets, "SMOVE source destination member").is(&[IntoLast]),
         Data(sets::spop) => write(-2, First, Takes, "SPOP key [count]"),
         Data(sets::srandmember) => read(-2, First, "SRANDMEMBER key [count]"),
-        Data(collections::remove_named, Type::Set) => write(-3, First, Sets(From(2, 1)), "SREM key member [member ...]").is(&[Plain]).seeking(Item::Second),
+        Data(collections::remove_named, Type::Set) => write(-3, First, Sets, "SREM key member [member ...]").is(&[Plain]).seeking(Item::Second),
         Data(sets::sscan) => read(-3, First, "SSCAN key cursor [MATCH pattern] [COUNT count]"),
         Data(algebra::of_sets, Operation::Union, Use::Reply) => read(-2, All, "SUNION key [key ...]"),
         Data(algebra::of_sets, Operation::Union, Use::Store) => write(-3, All, Stores, "SUNIONSTORE destination key [key ...]").is(&[IntoFirst]),
@@ -143,12 +141,12 @@ macro_rules! with_table { ($reader:ident) => { $reader! {
             "BZPOPMAX key [key ...] timeout").blocking(Timeout::LastSeconds).at(Scores),
         Data(sorted_sets::pop_or_block, End::Front) => write(-3, Keys::AllButLast, Takes,
             "BZPOPMIN key [key ...] timeout").blocking(Timeout::LastSeconds).at(Scores),
-        Data(sorted_sets::zadd) => write(-4, First, Sets(AfterOptions(2)), "ZADD key [NX | XX] [GT | LT] [CH] [INCR] score member [score member ...]").is(&[Plain]).seeking(Item::Scored),
+        Data(sorted_sets::zadd) => write(-4, First, Sets, "ZADD key [NX | XX] [GT | LT] [CH] [INCR] score member [score member ...]").is(&[Plain]).seeking(Item::Scored),
         Data(collections::reply_with_length, Type::SortedSet) => read(2, First, "ZCARD key"),
         Data(ranges::count, By::Score) => read(4, First, "ZCOUNT key min max"),
         Data(algebra::of_sorted_sets, Operation::Difference, Use::Reply) => read(-3, Keys::NumKeys(1), "ZDIFF numkeys key [key ...] [WITHSCORES]"),
         Data(algebra::of_sorted_sets, Operation::Difference, Use::Store) => write(-4, Keys::FirstAndNumKeys, Stores, "ZDIFFSTORE destination numkeys key [key ...]").is(&[IntoFirst]),
-        Data(sorted_sets::zincrby) => write(4, First, Counts(At(3)), "ZINCRBY key increment member").is(&[Plain]).seeking(Item::RankOfLast),
+        Data(sorted_sets::zincrby) => write(4, First, Counts, "ZINCRBY key increment member").is(&[Plain]).seeking(Item::RankOfLast),
         Data(algebra::of_sorted_sets, Operation::Intersection, Use::Reply) => read(-3, Keys::NumKeys(1),
             "ZINTER numkeys key [key ...] [WEIGHTS weight [weight ...]] [AGGREGATE <SUM | MIN | MAX>] [WITHSCORES]"),
         Data(algebra::of_sorted_sets, Operation::Intersection, Use::Count) => read(-3, Keys::NumKeys(1), "ZINTERCARD numkeys key [key ...] [LIMIT limit]"),
@@ -167,7 +165,7 @@ macro_rules! with_table { ($reader:ident) => { $reader! {
         Data(ranges::zrangestore) => write(-5, FirstTwo, Stores,
             "ZRANGESTORE destination source start stop [BYSCORE | BYLEX] [REV] [LIMIT offset count]").is(&[IntoFirst]),
         Data(sorted_sets::rank, End::Front) => read(-3, First, "ZRANK key member [WITHSCORE]").seeking(Item::RankOfSecond),
-        Data(collections::remove_named, Type::SortedSet) => write(-3, First, Sets(From(2, 1)), "ZREM key member [member ...]").removing(Discards).seeking(Item::RankOfSecond),
+        Data(collections::remove_named, Type::SortedSet) => write(-3, First, Sets, "ZREM key member [member ...]").removing(Discards).seeking(Item::RankOfSecond),
         Data(ranges::remove, By::Name) => write(4, First, Changes, "ZREMRANGEBYLEX key min max").removing(Discards),
         Data(ranges::remove, By::Rank) => write(4, First, Changes, "ZREMRANGEBYRANK key start stop").removing(Discards),
         Data(ranges::remove, By::Score) => write(4, First, Changes, "ZREMRANGEBYSCORE key min max").removing(Discards),
@@ -185,7 +183,7 @@ macro_rules! with_table { ($reader:ident) => { $reader! {
     "Streams" {
         Data(streams::xadd) => write(-5, First, Adds,
             "XADD key [NOMKSTREAM] [<MAXLEN | MINID> [= | ~] threshold [LIMIT count]] <* | id> field value [field value ...]").is(&[Plain]).removing(IfTrimming).at(Stream),
-        Data(streams::xdel) => write(-3, First, Sets(From(2, 1)), "XDEL key id [id ...]").removing(Consumes),
+        Data(streams::xdel) => write(-3, First, Sets, "XDEL key id [id ...]").removing(Consumes),
         Data(streams::xlen) => read(2, First, "XLEN key"),
         Data(streams::xrange) => read(-4, First, "XRANGE key start end [COUNT count]"),
         Data(streams::xread) => read(-4, Keys::Streams,
@@ -195,7 +193,7 @@ macro_rules! with_table { ($reader:ident) => { $reader! {
         Data(streams::xtrim) => write(-4, First, Changes, "XTRIM key <MAXLEN | MINID> [= | ~] threshold [LIMIT count]").removing(Consumes),
     }
     "Consumer groups" {
-        Data(deliveries::xack) => write(-4, First, Sets(From(3, 1)), "XACK key group id [id ...]").is(&[Plain]),
+        Data(deliveries::xack) => write(-4, First, Sets, "XACK key group id [id ...]").is(&[Plain]),
         Data(deliveries::xautoclaim) => write(-6, First, Takes, "XAUTOCLAIM key group consumer idle-ms id [COUNT count] [JUSTID]"),
         Data(deliveries::xclaim) => write(-6, First, Takes,
             "XCLAIM key group consumer idle-ms id [id ...] [IDLE ms] [TIME unix-ms] [RETRYCOUNT count] [FORCE] [JUSTID] [LASTID id]"),
@@ -214,7 +212,7 @@ macro_rules! with_table { ($reader:ident) => { $reader! {
         Data(hyperloglog::pfmerge) => write(-2, All, Takes, "PFMERGE destination [key ...]").is(&[IntoFirst]),
     }
     "Geo" {
-        Data(geo::geoadd) => write(-5, First, Sets(AfterOptions(3)), "GEOADD key [NX | XX] [CH] longitude latitude member [longitude latitude member ...]").is(&[Plain]),
+        Data(geo::geoadd) => write(-5, First, Sets, "GEOADD key [NX | XX] [CH] longitude latitude member [longitude latitude member ...]").is(&[Plain]),
         Data(geo::geodist) => read(-4, First, "GEODIST key member member [M | KM | FT | MI]"),
         Data(geo::geohash) => read(-2, First, "GEOHASH key [member ...]"),
         Data(geo::geopos) => read(-2, First, "GEOPOS key [member ...]"),
@@ -306,7 +304,7 @@ macro_rules! with_table { ($reader:ident) => { $reader! {
         Server(scans::dbsize) => read(1, Keys::None, "DBSIZE").is(&[OnAllKeys]).doing(ASKS),
         Server(scans::flushall) => write(-1, Keys::None, Nothing, "FLUSHALL [ASYNC | SYNC]").for_admins(&[]).is(&[OnAllKeys]).doing(ACTS),
         Server(scans::flushall) => write(-1, Keys::None, Nothing, "FLUSHDB [ASYNC | SYNC]").for_admins(&[]).is(&[OnAllKeys]).doing(ACTS),
-        Server(scans::inslots) => read(-4, Keys::None, "INSLOTS first-slot last-slot [LOG log-id] DBSIZE | FLUSHALL | KEYS ... | RANDOMKEY | SCAN ...").is(&[Internal]),
+        Server(scans::inslots) => read(-4, Keys::None, "INSLOTS first-slot last-slot [LOG log-id] [YIELD stamp] DBSIZE | FLUSHALL | KEYS ... | RANDOMKEY | SCAN ...").is(&[Internal]),
         Server(listing::keys) => read(2, Keys::None, "KEYS pattern").is(&[OnAllKeys]).doing(ASKS),
         Server(scans::randomkey) => read(1, Keys::None, "RANDOMKEY").is(&[OnAllKeys]).doing(ASKS),
         Server(scans::scan) => read(-2, Keys::None, "SCAN cursor [MATCH pattern] [COUNT count] [TYPE type]").is(&[OnAllKeys]).doing(ASKS),

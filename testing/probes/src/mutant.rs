@@ -626,6 +626,8 @@ listed_enum! {
         OverwriteHasGrace,
         /// A write of a field runs if the master has forgotten which fields were written (rule: no-late-writes).
         ForgottenFieldsRun,
+        /// A member that a pop has taken counts only as counted up (rule: no-late-writes).
+        TakenOnlyCounts,
         /// Any change of a key makes any write late (rule: no-late-writes).
         OneDateForAll,
         /// A write is late if the master has forgotten the writes since its stamp (rule: no-late-writes).

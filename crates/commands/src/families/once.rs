@@ -68,7 +68,7 @@ fn parse_id<'a>(request: &mut Request<'a>) -> Outcome<RequestId<'a>> {
     let (sent_ms, stamp) = Stamp::split(request.args[4]).ok_or(NOT_NUMBERS)?;
     let mut wounds_before = 0;
     if let Some(stamp) = stamp {
-        admission::adopt(request, stamp);
+        admission::adopt(request, stamp)?;
         if let (count @ 1.., known_since) = request.shared.ledger.wounds
             && stamp.undated.is_none()
         {

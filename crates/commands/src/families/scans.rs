@@ -60,16 +60,20 @@ pub fn inslots(request: &mut Request) -> Outcome {
         }
         command = rest;
     }
+    let mut yields_to = None;
     if let [word, stamp, rest @ ..] = command
         && Keyword::new(word).as_str() == "yield"
         && !rest.is_empty()
     {
-        let stamp = Stamp::split(stamp).and_then(|it| it.1);
-        admission::adopt(request, stamp.ok_or(SYNTAX)?);
+        yields_to = Some(Stamp::split(stamp).and_then(|it| it.1).ok_or(SYNTAX)?);
         command = rest;
     }
-    if first > last || !Command::named(command[0]).is_some_and(|it| it.has(Trait::OnAllKeys)) {
-        return Err(SYNTAX);
+    let inner = Command::named(command[0]).filter(|it| it.has(Trait::OnAllKeys) && first <= last);
+    let inner = inner.ok_or(SYNTAX)?;
+    if let Some(stamp) = yields_to {
+        inner.writes.then_some(()).ok_or(SYNTAX)?;
+        (inner.permit(command, request.session.role)).map_err(Stop::Refused)?;
+        admission::adopt(request, stamp)?;
     }
     (request.scope, request.args) = (Some(SlotRange { first, last }), command);
     request.run()

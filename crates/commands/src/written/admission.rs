@@ -2,13 +2,14 @@
 
 use super::dating::{self, Place};
 use super::{Timed, Verdict};
-use crate::outcome::{Cause, Outcome, Stop};
+use crate::outcome::{Cause, Outcome, Stop, refused};
 use crate::request::Request;
 use crate::view::Effects;
 use scatterback_log::Write;
 use scatterback_probes::Mutant;
 use scatterback_protocol::stamp::{LATE, Stamp};
 use scatterback_protocol::{Seq, Slot, Time};
+use scatterback_spec::Role;
 
 /// The error for a late write. Every rival is from before `now`, which is on the clock of its stamp.
 pub fn late(now: Time) -> String {
@@ -18,9 +19,16 @@ pub fn late(now: Time) -> String {
 
 /// A stamp that comes with the request takes the place of the node's own.
 #[inline]
-pub fn adopt(request: &mut Request, stamp: Stamp) {
+pub fn adopt(request: &mut Request, stamp: Stamp) -> Outcome {
+    // It can move this node's clock for dates.
+    if request.session.role < Some(Role::ReadWrite) {
+        return Err(refused(
+            "NOPERM only a user who may write can date a request",
+        ));
+    }
     let stamp = (request.shared.written.clocks).adopt(stamp, request.clock.now);
     (request.standing.stamp, request.standing.is_forwarded) = (stamp, true);
+    Ok(())
 }
 
 /// The request's stamp on this node's clock.
@@ -58,7 +66,9 @@ pub fn judge(request: &mut Request, timed: &Timed, slot: Slot) -> Outcome {
     {
         return Err(Stop::Held(slot, Cause::Unconfirmed));
     }
-    match written.judge(timed, (slot, now), request.host) {
+    let verdict = written.judge(timed, (slot, now), request.host);
+    request.tally.work += written.take_work();
+    match verdict {
         Verdict::InTime => return Ok(()),
         Verdict::Late => {}
         Verdict::Unsettled(keys) => {

@@ -31,15 +31,18 @@ use inherited::Inherited;
 use named::{ANY_FIELD, Fields, MARKS, Name, REPLACED, TAKEN};
 use ring::{Deed, ENTRIES_MAX, Ring};
 use scatterback_datatypes::named;
+use scatterback_log::DATES_KEPT;
 use scatterback_probes::Mutant;
 use scatterback_protocol::stamp::{GRACE, Stamp, Undated, door_of};
 use scatterback_protocol::trade::{Removal, TradeId};
-use scatterback_protocol::{Slot, Time};
+use scatterback_protocol::{FeatureLevel, Slot, Time};
 use std::collections::VecDeque;
 use std::ops::Range;
 
 /// So many of a request's keys are kept for its repeat.
 const KEPT_MAX: usize = 1 << 16;
+/// For each entry of a ring that a search meets.
+const SEARCH_STEP_WORK: usize = 64;
 /// The flushes of so many doors are told apart.
 const FLUSHES_MAX: usize = 64;
 
@@ -62,6 +65,8 @@ pub struct Written {
     /// When a request within `ONCE` last failed to run on the connections that share each of these, by this node's
     /// clock and by the cluster's. To share one costs only a round trip.
     refused_at: [[Option<Time>; 2]; 32],
+    /// The last connection among those whose refused stamp lay too far ahead to hold against the others, and that time.
+    refused_ahead: [(u64, Time); 32],
     /// When a write last ran that came by no other door.
     last_direct_at: Option<Time>,
 }
@@ -88,6 +93,21 @@ impl Written {
     pub fn begin_request(&mut self) {
         self.named.clear();
         self.sent_by = None;
+    }
+
+    /// To be called before requests are run.
+    #[inline]
+    pub fn follow(&mut self, host: &mut dyn Host, level: Option<FeatureLevel>) {
+        for ring in [&mut self.keys, &mut self.fields] {
+            ring.seed_if_empty(|| host.myself().map_or(0, |it| it.nonce));
+        }
+        self.clocks.follow(host, level);
+    }
+
+    /// What the searches for rivals have cost since the last call.
+    #[inline]
+    pub fn take_work(&self) -> usize {
+        (self.keys.take_steps() + self.fields.take_steps()) * SEARCH_STEP_WORK
     }
 
     /// The keys whose elements the running request may remove, and how.
@@ -349,19 +369,28 @@ impl Written {
 
     /// `stamp` is that of the refused request, if it has brought one.
     pub fn note_refusal(&mut self, session: u64, stamp: Option<&Stamp>, now: Time) {
-        let [own, steady] = &mut self.refused_at[session as usize % self.refused_at.len()];
-        let sent = stamp.filter(|it| it.undated.is_none()).map(|it| it.sent);
-        (*own, *steady) = (
-            Some(now),
-            sent.max(self.clocks.steady_time(now)).max(*steady),
+        let (place, time) = (
+            session as usize % self.refused_at.len(),
+            self.clocks.steady_time(now),
         );
+        let mut sent = stamp.filter(|it| it.undated.is_none()).map(|it| it.sent);
+        if let Some(ahead) = sent.take_if(|it| time.is_some_and(|time| *it > time + DATES_KEPT)) {
+            self.refused_ahead[place] = (session, ahead);
+        }
+        let [own, steady] = &mut self.refused_at[place];
+        (*own, *steady) = (Some(now), sent.max(time).max(*steady));
     }
 
     /// Whether a write that this one follows on its connection may have been refused.
     #[inline]
     pub fn is_out_of_turn(&self, session: u64, stamp: &Stamp) -> bool {
-        let refused_at = &self.refused_at[session as usize % self.refused_at.len()];
-        stamp.follows.is_some() && stamp.follows <= refused_at[usize::from(stamp.undated.is_none())]
+        let place = session as usize % self.refused_at.len();
+        let ahead = Some(self.refused_ahead[place]).filter(|it| it.0 == session && it.1 > Time(0));
+        let refused_at = match stamp.undated {
+            None => self.refused_at[place][1].max(ahead.map(|it| it.1)),
+            Some(_) => self.refused_at[place][0],
+        };
+        stamp.follows.is_some() && stamp.follows <= refused_at
     }
 
     /// The running request is late. If it is a repeat that became so on its way, its keys are kept for the

@@ -3,8 +3,10 @@
 //! Each is linked to the one before it in its bucket, so a search meets only the writes since its stamp.
 
 use super::Timed;
+use scatterback_datatypes::named::{MARKS, hash};
 use scatterback_protocol::Time;
 use scatterback_protocol::stamp::{Undated, door_of};
+use std::cell::{Cell, OnceCell};
 use std::collections::VecDeque;
 
 /// So many take 8 MB.
@@ -28,6 +30,10 @@ pub struct Ring {
     forgotten: Forgotten,
     /// The last of each, with the time at which it ran.
     buckets: Box<[(Link, Time); BUCKETS]>,
+    /// It is odd, and decides which names share a bucket.
+    secret: u64,
+    /// How many entries its searches have met.
+    steps: Cell<usize>,
 }
 
 /// What is remembered of a write.
@@ -91,18 +97,46 @@ impl Default for Ring {
             trusted_since: Time(0),
             forgotten: Forgotten::default(),
             buckets: Box::new([(0, Time(0)); BUCKETS]),
+            secret: hash(0) | 1,
+            steps: Cell::new(0),
         }
     }
 }
 
 impl Ring {
+    /// `seed` must be unknown to clients, who could otherwise put all their writes in one bucket.
+    #[inline]
+    pub fn seed_if_empty(&mut self, seed: impl FnOnce() -> u64) {
+        if self.entries.is_empty() {
+            self.secret = hash(seed()) | 1;
+        }
+    }
+
+    /// A name's marks stay in one line of the cache.
+    #[inline]
+    fn bucket_of(&self, name: u64) -> usize {
+        let mixed = (name >> MARKS.count_ones()).wrapping_mul(self.secret);
+        (mixed >> (u64::BITS - BUCKETS.ilog2()) & !MARKS | name & MARKS) as usize
+    }
+
+    #[inline]
+    pub fn take_steps(&self) -> usize {
+        self.steps.take()
+    }
+
+    #[inline]
+    fn step(&self) {
+        self.steps.set(self.steps.get() + 1);
+    }
+
     #[inline]
     pub fn add(&mut self, name: u64, mut deed: Deed, ran_at: Time) {
         if self.entries.len() == ENTRIES_MAX {
             self.forget_oldest();
         }
         let link = self.dropped + self.entries.len() as u64 + 1;
-        let bucket = &mut self.buckets[name as usize % BUCKETS];
+        let bucket = self.bucket_of(name);
+        let bucket = &mut self.buckets[bucket];
         let mut previous = std::mem::replace(bucket, (link, ran_at)).0;
         if link - previous <= NEAR_ENTRIES
             && let Some(last) = self.entry(previous)
@@ -155,32 +189,32 @@ impl Ring {
     /// The writes of this name that have run since then, the latest first, with their times.
     #[inline]
     pub fn since(&self, name: u64, time: Time) -> impl Iterator<Item = (&Deed, Time)> {
-        let (last, ran_at) = self.buckets[name as usize % BUCKETS];
+        let (last, ran_at) = self.buckets[self.bucket_of(name)];
         let last = (ran_at >= time).then(|| self.entry(last)).flatten();
         std::iter::successors(last, |it| self.entry(it.previous))
             .take_while(move |it| it.ran_at >= time)
+            .inspect(|_| self.step())
             .filter(move |it| it.name == name)
             .map(|it| (&it.deed, it.ran_at))
     }
 
     /// Tells which names a later write than the stamp's has had. It is to be asked about so many.
+    /// All its answers together take at most three passes over the ring.
     #[inline]
     pub fn rivals(&self, timed: &Timed, count: usize) -> impl Fn(u64) -> bool {
         // Since then, this node's clock may have gained a 64th on the cluster's.
         let from = (timed.since).back_by((timed.arrived - timed.since) / 64);
         let from = from.max(self.trusted_since);
-        let listed = (count > BUCKETS / 4).then(|| {
-            let latest = self.entries.iter().rev();
-            let rivals = latest.take_while(|it| it.ran_at >= from);
-            foldhash::HashSet::from_iter(
-                rivals
-                    .filter(|it| self.is_rival(&it.deed, timed))
-                    .map(|it| it.name),
-            )
-        });
-        move |name| match &listed {
-            None => (self.since(name, from)).any(|it| self.is_rival(it.0, timed)),
-            Some(all) => all.contains(&name),
+        let (listed, steps_max) = (OnceCell::new(), self.steps.get() + ENTRIES_MAX);
+        let list = move || {
+            let latest = self.entries.iter().rev().take_while(|it| it.ran_at >= from);
+            let rivals =
+                (latest.inspect(|_| self.step())).filter(|it| self.is_rival(&it.deed, timed));
+            foldhash::HashSet::from_iter(rivals.map(|it| it.name))
+        };
+        move |name| match count > BUCKETS / 4 || self.steps.get() >= steps_max {
+            false => (self.since(name, from)).any(|it| self.is_rival(it.0, timed)),
+            true => listed.get_or_init(list).contains(&name),
         }
     }
 
@@ -220,6 +254,35 @@ mod tests {
     use super::*;
     use scatterback_protocol::stamp::Stamp;
 
+    impl Ring {
+        fn neighbour_of(&self, name: u64) -> u64 {
+            let is_neighbour = |it: &u64| self.bucket_of(*it) == self.bucket_of(name);
+            (name + 1..).find(is_neighbour).unwrap()
+        }
+    }
+
+    #[test]
+    fn names_that_share_a_bucket_under_one_seed_do_not_under_another() {
+        let [one, other] = [1, 2].map(|seed| {
+            let mut ring = Ring::default();
+            ring.seed_if_empty(|| seed);
+            ring
+        });
+        let neighbour = one.neighbour_of(4);
+        assert_ne!(other.bucket_of(4), other.bucket_of(neighbour));
+    }
+
+    #[test]
+    fn a_bucket_that_has_all_entries_is_not_searched_for_each_name() {
+        let (mut ring, old) = (Ring::default(), timed(1, 5, None));
+        let names = [4, ring.neighbour_of(4)];
+        for &name in names.iter().cycle().take(ENTRIES_MAX) {
+            ring.add(name, old.deed(Time(9)), Time(9));
+        }
+        assert!(!(names.into_iter().cycle().take(1024)).any(ring.rivals(&old, 1024)));
+        assert!((ENTRIES_MAX..=3 * ENTRIES_MAX).contains(&ring.take_steps()));
+    }
+
     fn timed(writer: u64, seen: u64, undated: Option<Undated>) -> Timed {
         let stamp = Stamp {
             undated,
@@ -232,10 +295,11 @@ mod tests {
     fn the_buckets_agree_with_a_search_of_all_writes() {
         for undated in [None, Some(Undated::Open), Some(Undated::Closed)] {
             let (mut rng, mut ring) = (fastrand::Rng::with_seed(1), Ring::default());
+            let neighbour = ring.neighbour_of(0);
             let mut all = Vec::<(u64, Deed, Time)>::new();
             let mut last_seen = std::collections::BTreeMap::new();
             for now in (0..6000u64).map(|step| 12 + step / 3) {
-                let name = rng.u64(..4) + rng.u64(..2) * BUCKETS as u64;
+                let name = rng.u64(..4) + rng.u64(..2) * neighbour;
                 let writer = rng.u64(..3) << 32 | rng.u64(..2);
                 let seen = last_seen.entry(writer).or_insert(0);
                 *seen = (now - rng.u64(..12)).max(*seen);

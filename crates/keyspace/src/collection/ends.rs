@@ -19,6 +19,7 @@ use crate::order::SortKey;
 use crate::outcome::Outcome;
 use crate::tree::{self, Edit, Leaf, Target};
 use crate::view::View;
+use crate::view::touches::Touch;
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::FeatureLevel;
 use std::ops::Range;
@@ -318,6 +319,7 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
         let (mut end, mut removed) = (start, 0);
         for (place, item) in Item::walk(&items[start..]).take(count as usize) {
             (end, removed) = (start + place.end, removed + 1);
+            self.note(keys, [item.name], Touch::Ended);
             self.forget_name(keys, item.name)?;
         }
         keys.charge(EDIT_WORK)?;

@@ -10,6 +10,7 @@ use super::header::Shape;
 use super::{Collection, NameIndex, Type, names};
 use crate::item::Item;
 use crate::outcome::{CORRUPT, Outcome};
+use crate::view::touches::Touch;
 use crate::view::{Value, View};
 use scatterback_probes::Mutant;
 
@@ -108,6 +109,7 @@ impl<'a: 'log, 'log> Hash<'a, 'log> {
             keys.count_expired_fields(names.len() as u64);
             return self.remove_all(keys, names).map(drop);
         }
+        self.items.note(keys, names.iter().copied(), Touch::Ended);
         self.prepare_for(keys, names, new)?;
         let changes = self.retimings(keys, names, new)?;
         match new {
@@ -147,7 +149,7 @@ impl<'a: 'log, 'log> Hash<'a, 'log> {
         keys.removing(|keys| {
             self.retime(keys, &Vec::from_iter(expired.iter().map(end)))?;
             let names = Vec::from_iter(expired.iter().map(|it| it.0));
-            self.items.remove_all(keys, &names).map(drop)
+            keys.unnoted(|keys| self.items.remove_all(keys, &names).map(drop))
         })
     }
 

@@ -16,6 +16,7 @@ use crate::order::{Order, SortKey};
 use crate::outcome::{CORRUPT, Outcome, WRONG_TYPE};
 use crate::pages::Pages;
 use crate::tree::{self, Change, Edit, Leaf, Path, Target, Tree};
+use crate::view::touches::{Noting, Touch};
 use crate::view::{Value, View};
 use cost::{
     BATCH_MIN, BUILD_WORK, EDIT_IN_BYTES_BUILT, EDIT_WORK, HASH_BYTE_WORK, OPEN_WORK, Size,
@@ -32,6 +33,8 @@ pub use hash::{Hash, Lifetime};
 pub use names::NameIndex;
 
 const WHOLE_BYTES_MAX: usize = 2048;
+/// A removal that need not read its items reads so many all the same, to note their names.
+const LISTED_MAX: u64 = 128;
 
 /// The collection at one key, for the length of one command. Two that are open on the same key do
 /// not see each other's changes, so only one of them may be used once either has changed.
@@ -91,6 +94,10 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
         self.of
     }
 
+    pub(crate) fn key(&self) -> &'a [u8] {
+        self.key
+    }
+
     /// Whether its key exists. Only a stream can exist without items.
     pub fn exists(&self) -> bool {
         self.exists
@@ -127,6 +134,9 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
     /// The value of the item with this name.
     #[inline]
     pub fn get(&self, keys: &mut View<'a, 'log>, name: &[u8]) -> Outcome<Option<&'log [u8]>> {
+        if keys.touches.noting == Noting::LookUps {
+            self.note(keys, [name], Touch::Seen);
+        }
         if self.has_expired(keys, name)? {
             return Ok(None);
         }
@@ -346,8 +356,21 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
 
     // Changing.
 
+    #[inline]
+    fn note<'n>(
+        &self,
+        keys: &mut View<'a, 'log>,
+        names: impl IntoIterator<Item = &'n [u8]>,
+        touch: Touch,
+    ) {
+        if self.of.has_fields() {
+            keys.touches.note(self.key, names, touch);
+        }
+    }
+
     /// Adds a named item, or replaces the one of that name. Returns whether the name is new.
     pub fn put(&mut self, keys: &mut View<'a, 'log>, item: Item) -> Outcome<bool> {
+        self.note(keys, [item.name], Touch::Put);
         Ok(self
             .put_or_remove(keys, item.name, Some(item.value))?
             .is_none())
@@ -359,6 +382,7 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
         keys: &mut View<'a, 'log>,
         name: &[u8],
     ) -> Outcome<Option<&'log [u8]>> {
+        self.note(keys, [name], Touch::Ended);
         keys.removing(|keys| self.put_or_remove(keys, name, None))
     }
 
@@ -367,6 +391,7 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
         if let (&[item], false) = (items, keys.is_recovering()) {
             return self.put(keys, item).map(u64::from);
         }
+        self.note(keys, items.iter().map(|it| it.name), Touch::Put);
         let before = self.len();
         if self.size().is_cheaper_to_rebuild(items.len()) {
             let old: Vec<Item> = self.all(keys)?;
@@ -384,7 +409,7 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
         } else {
             self.prefetch(keys, items.iter().map(|item| item.name))?;
             for &item in items {
-                self.put(keys, item)?;
+                self.put_or_remove(keys, item.name, Some(item.value))?;
             }
         }
         Ok(self.len().saturating_sub(before))
@@ -395,6 +420,7 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
         if let (&[name], false) = (names, keys.is_recovering()) {
             return Ok(self.remove(keys, name)?.is_some().into());
         }
+        self.note(keys, names.iter().copied(), Touch::Ended);
         let before = self.len();
         if self.size().is_cheaper_to_rebuild(names.len()) {
             keys.charge(names.len() * 2 * BUILD_WORK)?;
@@ -416,7 +442,7 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
         } else {
             self.prefetch(keys, names.iter().copied())?;
             for name in names {
-                self.remove(keys, name)?;
+                keys.removing(|keys| self.put_or_remove(keys, name, None))?;
             }
         }
         Ok(before.saturating_sub(self.len()))
@@ -446,12 +472,19 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
         let removed = ranks.end - ranks.start;
         keys.removing(|keys| {
             if self.size().is_cheaper_to_keep(len - removed) {
+                if self.of.has_fields() && removed <= LISTED_MAX {
+                    let doomed = self.range(keys, ranks.clone())?;
+                    self.note(keys, doomed.iter().map(|it| it.name), Touch::Ended);
+                } else {
+                    self.note(keys, [&[][..]], Touch::Many);
+                }
                 let mut kept = self.range(keys, 0..ranks.start)?;
                 kept.append(&mut self.range(keys, ranks.end..len)?);
                 return self.rebuild(keys, kept);
             }
             if self.of.trees().len() > 1 && self.is_batch(removed) {
                 let doomed = self.range(keys, ranks)?;
+                self.note(keys, doomed.iter().map(|it| it.name), Touch::Ended);
                 return self.change_all(keys, doomed, false);
             }
             let mut doomed = Vec::new();
@@ -481,6 +514,7 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
     /// Removes the items with other ranks than these.
     pub fn keep_range(&mut self, keys: &mut View<'a, 'log>, ranks: Range<u64>) -> Outcome {
         if self.exists && self.size().is_cheaper_to_keep(ranks.end - ranks.start) {
+            self.note(keys, [&[][..]], Touch::Many);
             let kept = self.range(keys, ranks)?;
             return keys.removing(|keys| self.rebuild(keys, kept));
         }
@@ -492,6 +526,7 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
     pub fn remove_each(&mut self, keys: &mut View<'a, 'log>, mut ranks: Vec<u64>) -> Outcome {
         ranks.sort_unstable();
         if self.size().is_cheaper_to_rebuild(ranks.len()) {
+            self.note(keys, [&[][..]], Touch::Many);
             let (mut kept, mut rank) = (self.all(keys)?, 0..);
             kept.retain(|_| {
                 rank.next()

@@ -9,6 +9,7 @@ use crate::item::Item;
 use crate::order::Order;
 use crate::outcome::{CORRUPT, Outcome};
 use crate::view::View;
+use crate::view::touches::Touch;
 use scatterback_log::Kind;
 use siphasher::sip::SipHasher13;
 use std::ops::{Range, RangeInclusive};
@@ -282,6 +283,7 @@ impl<'a: 'log, 'log> Stream<'a, 'log> {
 
     fn apply(&mut self, keys: &mut View<'a, 'log>, update: &Update) -> Outcome {
         keys.charge((update.puts.len() + update.removals.len()) * ROW_WORK)?;
+        (keys.touches).note(self.items.key(), &update.pending, Touch::Ended);
         let (old, entries) = (self.extension(), self.len());
         if self.items.type_of() == Type::Stream {
             let metadata = with_news(keys, &old.after(self.items.metadata()));

@@ -78,6 +78,8 @@ pub struct Update {
     /// The highest number of a group or a consumer among them.
     pub(super) last_number: u64,
     pub(super) adds_rows: bool,
+    /// The pending entries among them, each as its group's number and its id.
+    pub(super) pending: Vec<(u64, u64, u64)>,
 }
 
 /// A run of neighbouring rows, given by what their names begin with.
@@ -238,6 +240,7 @@ impl Update {
             self.puts.extend(new.map(|it| (of_owner(it), Vec::new())));
         }
         self.adds_rows |= old.is_none() && new.is_some();
+        (self.pending).extend(old.or(new).map(|it| (group.number, it.id.ms, it.id.seq)));
     }
 
     /// All rows of these groups, under new numbers.

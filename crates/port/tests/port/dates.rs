@@ -5,6 +5,7 @@ use crate::rig::{Rig, START_MS, catching, encode};
 use scatterback_commands::{Access, Config, Writes};
 use scatterback_log::{Dates, Kind, dates};
 use scatterback_probes::Mutant;
+use scatterback_protocol::machine::{ClientId, ClientPort};
 use scatterback_protocol::stamp::{Stamp, reading_in};
 use scatterback_protocol::{FeatureLevel, Seq, Slot, Time};
 use std::time::Duration;
@@ -57,6 +58,11 @@ const CASES: &[(&str, &str, bool, bool)] = &[
     ("HSET h f old", "HEXPIRE h 1000 NX FIELDS 1 f", true, true),
     ("HSET h e old", "HDEL h e", true, true),
     ("HINCRBY h f 1", "HSET h f 5", true, true),
+    ("HPEXPIRE h 100 FIELDS 1 f", "HGETEX h PERSIST FIELDS 1 f", true, true),
+    ("HSET h f old", "HGETEX h EX 1000 FIELDS 1 f", true, true),
+    ("HINCRBY h f 1", "HGETEX h PXAT 1 FIELDS 1 f", true, true),
+    ("HGETEX h PXAT 1 FIELDS 1 f", "HSET h f new", true, true),
+    ("HSET h f old", "HGETEX h FIELDS 1 f", false, false),
     ("DEL h", "HSET h g new", true, false),
     ("SREM m x", "SADD m x", true, true),
     ("SADD m y", "SINTERSTORE m {m}none", true, true),
@@ -81,6 +87,8 @@ const OTHER_FIELDS: &[(&str, &str)] = &[
 const REMOVALS: &[(&str, &str, &str)] = &[
     ("SADD m x", "SADD m y", "SPOP m"),
     ("ZADD z 1 x", "ZADD z 1 y", "ZPOPMIN z"),
+    ("ZADD z NX 1 x", "ZADD z NX 1 y", "ZPOPMIN z"),
+    ("ZINCRBY z 1 x", "ZINCRBY z 1 w", "ZREMRANGEBYRANK z 0 0"),
     ("ZADD z 1 x", "ZADD z 1 y", "BZPOPMIN z 0"),
     ("ZADD z 5 w", "ZADD z 1 y", "ZMPOP 1 z MAX"),
     ("ZADD z 1 x", "ZADD z 1 w", "ZREMRANGEBYSCORE z 0 2"),
@@ -91,7 +99,7 @@ const REMOVALS: &[(&str, &str, &str)] = &[
     ),
 ];
 
-const DOOR: u64 = 1 << 63;
+pub const DOOR: u64 = 1 << 63;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Meanwhile {
@@ -124,7 +132,7 @@ fn words_of(command: &str) -> Vec<Vec<u8>> {
 }
 
 /// Sends these words as a proxy would, which has held them until now.
-fn forward_words(rig: &mut Rig, stamp: Stamp, words: Vec<Vec<u8>>) -> String {
+pub fn forward_words(rig: &mut Rig, stamp: Stamp, words: Vec<Vec<u8>>) -> String {
     let sent = rig.clock.now;
     forward_as_sent(rig, Stamp { sent, ..stamp }, words)
 }
@@ -293,6 +301,49 @@ fn a_member_that_a_later_write_has_found_and_removed_does_not_come_back() {
     let many = String::from_iter((0..200).map(|it| format!(" 0 {it}")));
     let newer = format!("ZADD z{many};ZREMRANGEBYSCORE z 0 2");
     assert!(is_late(words_of("ZADD z 1 x"), &newer, Meanwhile::Time));
+}
+
+#[test]
+fn an_acknowledgement_meets_only_its_own_groups_entry() {
+    let start = "XADD y 1 f v;XADD y 2 f v;XGROUP CREATE y mail 0;XGROUP CREATE y audit 0;\
+        XREADGROUP GROUP mail me STREAMS y >;XREADGROUP GROUP audit me STREAMS y >";
+    for (older, newer, is_late) in [
+        ("XACK y mail 1-0", "XACK y audit 1-0", false),
+        ("XDEL y 1-0", "XACK y audit 1-0", false),
+        ("XACK y mail 1", "XCLAIM y audit other 0 1-0", false),
+        ("XACK y mail 2", "XCLAIM y mail other 0 1-0", false),
+        ("XACK y mail 1", "XCLAIM y mail other 0 1-0", true),
+        ("XDEL y 3", "XADD y 3-0 f new", true),
+    ] {
+        let rig = &mut Rig::new();
+        rig.ask(start);
+        let stamp = begin(rig);
+        rig.ask(newer);
+        rig.wait_ms(30);
+        let reply = forward(rig, stamp, older);
+        assert_eq!(reply != ":1", is_late, "{older}, for {newer}: {reply}");
+    }
+}
+
+#[test]
+fn a_refused_stamp_from_the_far_future_holds_up_only_its_own_connection() {
+    let rig = &mut Rig::new();
+    let stamp = begin(rig);
+    let ahead = Stamp::fresh(Time(1 << 60), DOOR);
+    assert!(forward_as_sent(rig, ahead, words_of("ACROSS 0 NONSENSE")).starts_with("-ERR"));
+    rig.wait_ms(1);
+    let follower = |rig: &Rig| Stamp {
+        follows: Some(rig.clock.now),
+        ..stamp
+    };
+    assert!(forward(rig, follower(rig), "SET s 2").starts_with("-TRYAGAIN"));
+    rig.wait_ms(1);
+    // One of these shares the first one's mark.
+    for _ in 0..32 {
+        rig.clients.close(ClientId(1));
+        rig.clients.open(ClientId(1));
+        assert_eq!(forward(rig, follower(rig), "SET s 2"), "+OK");
+    }
 }
 
 #[test]

@@ -34,6 +34,8 @@ mod pairs;
 mod prices;
 mod repeats;
 mod rig;
+mod rivals;
+mod roles;
 mod saving;
 mod scars;
 mod scripts;

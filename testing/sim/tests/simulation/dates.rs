@@ -28,6 +28,7 @@ enum Op {
     Persist,
     SetField,
     DeleteField,
+    AddToMember,
     Flush,
 }
 
@@ -130,6 +131,7 @@ impl Scene<'_> {
             Op::Persist => format!("{once} PERSIST {key}"),
             Op::SetField => format!("{once} HSET {key} field 1"),
             Op::DeleteField => format!("{once} HDEL {key} field"),
+            Op::AddToMember => format!("{once} ZADD {key} NX 1 member"),
             Op::Flush => format!("INSLOTS {slot} {slot} YIELD @ FLUSHALL"),
         };
         let sent = Time(now.0 - lag.as_nanos() as u64);
@@ -267,6 +269,23 @@ pub fn field_is_written_again_before_a_crash(world: &mut World) {
 #[test]
 fn a_field_is_safe_although_it_has_no_date_of_its_own() {
     play(7, field_is_written_again_before_a_crash);
+}
+
+pub fn member_is_popped(world: &mut World) {
+    let mut scene = Scene::new(world);
+    let [first, older] = scene.apart([Op::AddToMember; 2]);
+    scene.expect(first, None);
+    scene.world.run_for(APART);
+    let pop = format!("ZPOPMIN {}0", scene.tag);
+    scene.until(|it| it.try_once(&pop, Stamp::NEVER_LATE));
+    if scene.deliver(older) {
+        Promise::RightAnswers.fail("a member that was popped has come back");
+    }
+}
+
+#[test]
+fn a_member_that_was_popped_stays_away() {
+    play(7, member_is_popped);
 }
 
 pub fn client_goes_on_at_once_at_a_door_that_lags(world: &mut World) {

@@ -435,6 +435,7 @@ fn script(mutant: Mutant) -> Option<Script> {
         }
         TracesAreForgotten => dates::trace_is_dropped_before_crashes,
         FlushLeavesNoDate => dates::flush_is_followed_by_crashes,
+        TakenOnlyCounts => dates::member_is_popped,
         ForgottenFieldsRun => dates::field_is_written_again_before_a_crash,
         OverwriteHasGrace | TrustDoorsClock => dates::client_goes_on_at_once_at_a_door_that_lags,
         EntryTrustsDoorsClock => dates::door_lags_before_a_crash,
