@@ -285,7 +285,8 @@ impl<'a, 'log> View<'a, 'log> {
 
     fn expire_fields(&mut self, key: &'a [u8], value: Value<'log>) -> Outcome<Value<'log>> {
         let earlier = self.only_expiries();
-        let Some((value, at_ms)) = self.unnoted(|keys| Hash::expire(keys, key, value))? else {
+        let Some((value, at_ms)) = touches::unnoted(self, |keys| Hash::expire(keys, key, value))?
+        else {
             return Ok(value);
         };
         self.effects.only_expiries = earlier.map(|it| it.max(at_ms));
@@ -372,7 +373,7 @@ impl<'a, 'log> View<'a, 'log> {
                     false => self.count_expired_fields(Hash::unexpired_deadlines(value)),
                 }
                 let earlier = self.only_expiries();
-                self.unnoted(|keys| keys.delete(key));
+                touches::unnoted(self, |keys| keys.delete(key));
                 self.effects.only_expiries = earlier.and(earlier.max(expires_at_ms));
             }
             self.effects.misses += 1;

@@ -5,7 +5,7 @@
 
 use crate::arguments::{Args, Keyword};
 use crate::view::View;
-use crate::view::touches::{Noting, Touch};
+use crate::view::touches::{Noting, Touch, has_written_fields, owns_write_of, unnamed_writes};
 use scatterback_datatypes::named::{Class, Named, REPLACED, TAKEN};
 use scatterback_log::Kind;
 use scatterback_probes::Mutant;
@@ -38,7 +38,7 @@ pub fn note(
     let only_creates = view.touches.only_creates;
     view.touches.sort();
     for key in command.keys_in(args) {
-        let (is_written, entry) = (view.owns_write_of(key), view.written(key));
+        let (is_written, entry) = (owns_write_of(view, key), view.written(key));
         let fields = view.touches.fields_of(key);
         let has_fields = fields.len() > 0;
         let class = match command.effect {
@@ -54,10 +54,10 @@ pub fn note(
             Effect::MaySet if args[2..].iter().any(is_setting) => Class::Changes,
             Effect::Sets | Effect::Counts if has_fields => Class::Adds,
             // It has found no field of a stream.
-            Effect::Sets if !view.has_written_fields(key) && entry != Some(Kind::Tombstone) => {
+            Effect::Sets if !has_written_fields(view, key) && entry != Some(Kind::Tombstone) => {
                 [Class::Reads, Class::Adds][usize::from(is_written)]
             }
-            Effect::Adds if has_fields || !is_written || !view.has_written_fields(key) => {
+            Effect::Adds if has_fields || !is_written || !has_written_fields(view, key) => {
                 Class::Adds
             }
             Effect::Takes if is_written && key != args[1] && is_destination(key) => Class::Adds,
@@ -83,5 +83,5 @@ pub fn note(
             }
         }
     }
-    (view.unnamed_writes()).for_each(|key| named.add(key, Class::Replaces, true));
+    unnamed_writes(view).for_each(|key| named.add(key, Class::Replaces, true));
 }

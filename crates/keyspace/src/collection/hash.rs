@@ -10,7 +10,7 @@ use super::header::Shape;
 use super::{Collection, NameIndex, Type, names};
 use crate::item::Item;
 use crate::outcome::{CORRUPT, Outcome};
-use crate::view::touches::Touch;
+use crate::view::touches::{Touch, unnoted};
 use crate::view::{Value, View};
 use scatterback_probes::Mutant;
 
@@ -149,7 +149,7 @@ impl<'a: 'log, 'log> Hash<'a, 'log> {
         keys.removing(|keys| {
             self.retime(keys, &Vec::from_iter(expired.iter().map(end)))?;
             let names = Vec::from_iter(expired.iter().map(|it| it.0));
-            keys.unnoted(|keys| self.items.remove_all(keys, &names).map(drop))
+            unnoted(keys, |keys| self.items.remove_all(keys, &names).map(drop))
         })
     }
 

@@ -149,38 +149,39 @@ impl<'a> Touches<'a> {
     }
 }
 
-impl<'a> View<'a, '_> {
-    /// Whether the running command has written this key, which it names.
-    #[inline]
-    pub fn owns_write_of(&mut self, key: &[u8]) -> bool {
-        let place = self.position(key);
-        let written = place.and_then(|it| self.touches.written.get_mut(it));
-        let written = written.filter(|it| **it != Written::No);
-        written.map(|it| *it = Written::Named).is_some()
-    }
+/// Whether the running command has written this key, which it names.
+#[inline]
+pub fn owns_write_of(keys: &mut View, key: &[u8]) -> bool {
+    let place = keys.position(key);
+    let written = place.and_then(|it| keys.touches.written.get_mut(it));
+    let written = written.filter(|it| **it != Written::No);
+    written.map(|it| *it = Written::Named).is_some()
+}
 
-    /// The keys that it has written, and for which [`Self::owns_write_of`] was not asked.
-    #[inline]
-    pub fn unnamed_writes(&self) -> impl Iterator<Item = &'a [u8]> {
-        let places = self.touches.places.iter();
-        (places.filter(|&&it| self.touches.written[it] == Written::Yes))
-            .map(|&it| self.effects.writes[it].key)
-            .filter(|key| !key.starts_with(&self.hidden_prefix(0)[..3]))
-    }
+/// The keys that it has written, and for which [`owns_write_of`] was not asked.
+#[inline]
+pub fn unnamed_writes<'a>(keys: &View<'a, '_>) -> impl Iterator<Item = &'a [u8]> {
+    let places = keys.touches.places.iter();
+    (places.filter(|&&it| keys.touches.written[it] == Written::Yes))
+        .map(|&it| keys.effects.writes[it].key)
+        .filter(|key| !key.starts_with(&keys.hidden_prefix(0)[..3]))
+}
 
-    /// Whether it has written this key as a collection whose items are found by name.
-    pub fn has_written_fields(&self, key: &[u8]) -> bool {
-        let write = self.position(key).map(|it| &self.effects.writes[it]);
-        write.is_some_and(|it| {
-            crate::types::Type::of(it.kind, it.value).is_some_and(|of| of.has_fields())
-        })
-    }
+/// Whether it has written this key as a collection whose items are found by name.
+pub fn has_written_fields(keys: &View, key: &[u8]) -> bool {
+    let write = keys.position(key).map(|it| &keys.effects.writes[it]);
+    write.is_some_and(|it| {
+        crate::types::Type::of(it.kind, it.value).is_some_and(|of| of.has_fields())
+    })
+}
 
-    /// Runs `body`, whose writes are no doing of the command's.
-    pub(crate) fn unnoted<T>(&mut self, body: impl FnOnce(&mut Self) -> T) -> T {
-        let noting = std::mem::take(&mut self.touches.noting);
-        let result = body(self);
-        self.touches.noting = noting;
-        result
-    }
+/// Runs `body`, whose writes are no doing of the command's.
+pub(crate) fn unnoted<'a, 'log, T>(
+    keys: &mut View<'a, 'log>,
+    body: impl FnOnce(&mut View<'a, 'log>) -> T,
+) -> T {
+    let noting = std::mem::take(&mut keys.touches.noting);
+    let result = body(keys);
+    keys.touches.noting = noting;
+    result
 }
