@@ -49,7 +49,7 @@ pub enum Socket {
 /// One read from a client's socket.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Read {
-    /// The door's last poll that found no input in this socket. Zero if there was none since the last read.
+    /// All that it has taken has come after this, as an examination of this very socket has proven. Zero without one.
     pub idle_at: Time,
     /// The kernel's date of the last byte. A Unix socket has none, nor has any under gVisor.
     pub arrived: Option<Time>,
@@ -144,7 +144,7 @@ impl Read {
 }
 
 impl Visitor {
-    /// The connection was made after this time, such as that of the listener's last poll.
+    /// The connection was made after this time, such as the last at which its listener was found empty.
     pub fn new(connected_after: Time) -> Visitor {
         Visitor {
             seen_at: connected_after,
@@ -173,20 +173,20 @@ impl Visitor {
             self.note_no_close(arrived);
         }
         let seen = match self.may_hide_close(arrived) && self.seen_at + GRACE < arrived {
+            true if self.last.is_provisional => self.seen_at,
             true => self.last.seen.max(self.seen_at),
             false => self.last.seen.max(arrived),
         };
         let date = (self.last.date).max(if self.has_hung_up() { seen } else { arrived });
         (self.empty_at, self.read_at) = (empty_at, read.ended);
         if read.is_drained {
-            self.empty_at = empty_at.max(read.began);
             self.note_room(read.ended);
         }
         self.last = Dates {
             date,
             seen,
             deadline: seen.min(empty_at) + GRACE,
-            is_provisional: read.arrived.is_none(),
+            is_provisional: read.arrived.is_none() || self.last.is_provisional && arrived < date,
         };
         self.last
     }

@@ -14,7 +14,7 @@ use scatterback_protocol::Time;
 use scatterback_protocol::time::earlier;
 use std::io;
 use std::rc::Rc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
 
@@ -26,15 +26,19 @@ const WAITING_MAX: usize = 8192;
 #[derive(Default)]
 pub struct Door {
     state: Mutex<State>,
-    /// A thread has that lock, or the kernel's set does not show all that has yet to be told.
-    is_unsettled: AtomicBool,
-    /// Every close that had arrived by then has been found.
+    /// Every close that had arrived by then has been found, on the connections that have been accepted.
     told_until: AtomicU64,
 }
 
 #[derive(Default)]
 struct State {
     listeners: Vec<Arc<dyn Listener>>,
+    /// Looks accept their connections, since those may have written and closed already.
+    is_open: bool,
+    /// A look has left some waiting. The kernel's set does not report them again.
+    has_backlog: bool,
+    /// Whatever is waiting has come after this.
+    accepted_until: Time,
     /// The connections that have come since the last look, and had closed already.
     new: HashSet<u64>,
     /// What was reported during the last look, from a [`LISTENER`] on.
@@ -49,10 +53,16 @@ pub struct Porter<'a> {
 }
 
 impl Door {
-    /// From now on a look accepts this listener's connections, since they may have written and closed already.
-    pub fn watch(&self, listener: &Arc<dyn Listener>) -> io::Result<()> {
-        lock(&self.state).listeners.push(listener.clone());
-        listener.watch(LISTENER)
+    /// It must come before the first look.
+    pub fn watch(&self, listeners: Vec<Arc<dyn Listener>>) -> io::Result<()> {
+        let state = &mut *lock(&self.state);
+        let opened_after = listeners.iter().map(|it| it.opened_after()).min();
+        (state.accepted_until, state.listeners) = (opened_after.unwrap_or_default(), listeners);
+        (state.listeners.iter()).try_for_each(|it| it.watch(LISTENER))
+    }
+
+    pub fn open(&self) {
+        lock(&self.state).is_open = true;
     }
 
     /// No look accepts any more. Each connection that one has accepted is in the mail by now.
@@ -60,31 +70,10 @@ impl Door {
         lock(&self.state).listeners.clear();
     }
 
-    /// Whether a look may find a close that the caller's last poll has not shown.
-    #[inline]
-    pub fn is_unsettled(&self) -> bool {
-        self.is_unsettled.load(SeqCst)
-    }
-
-    /// A close that has not been found came after this.
+    /// An accepted connection's close that has not been found came after this.
     #[inline]
     pub fn told_until(&self) -> Time {
         Time(self.told_until.load(SeqCst))
-    }
-
-    /// A write of this date has followed a look. Undated input of a later close must not seem older.
-    #[inline]
-    pub fn note_told_until(&self, time: Time) {
-        self.told_until.fetch_max(time.0, SeqCst);
-    }
-
-    fn change<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
-        let mut state = lock(&self.state);
-        self.is_unsettled.store(true, SeqCst);
-        let result = change(&mut state);
-        let is_settled = state.new.is_empty() && state.deferred.is_empty();
-        self.is_unsettled.store(!is_settled, SeqCst);
-        result
     }
 }
 
@@ -92,19 +81,22 @@ impl Porter<'_> {
     /// Afterwards every close so far is listed, and in the mail of its client's thread.
     pub fn look(self) {
         let door = &self.common.door;
-        door.change(|state| {
-            let (began, told_until) = (self.kernel.now(), door.told_until());
-            for guest in self.take_closes(state) {
-                self.common.mail.send_made(guest.thread, || {
-                    let id = self.common.id_of_client(guest.number);
-                    let close = self.common.list.note_close(id);
-                    _ = guest.close.set((close.number(), told_until));
-                    let number = guest.number;
-                    move |it: &Rc<Proxy>| it.hall.note_close(it, number, told_until, close)
-                });
-            }
-            door.note_told_until(began);
-        })
+        let state = &mut *lock(&door.state);
+        let (began, told_until) = (self.kernel.now(), door.told_until());
+        for guest in self.take_closes(state) {
+            self.common.mail.send_made(guest.thread, || {
+                let id = self.common.id_of_client(guest.number);
+                let close = self.common.list.note_close(id);
+                let open_at = *guest.closed_after.get_or_init(|| told_until);
+                _ = guest.close.set(close.number());
+                let number = guest.number;
+                move |it: &Rc<Proxy>| it.hall.note_close(it, number, open_at, close)
+            });
+        }
+        if !state.has_backlog {
+            state.accepted_until = began;
+        }
+        door.told_until.store(began.0, SeqCst);
     }
 
     /// Gives a connection to some thread, if one is waiting.
@@ -114,18 +106,18 @@ impl Porter<'_> {
         has_tls: bool,
         context: &mut Context,
     ) -> Poll<io::Result<()>> {
-        (self.common.door).change(|state| {
-            (listener.poll_accept(context)).map_ok(|it| self.admit(state, it, has_tls))
-        })
+        let state = &mut *lock(&self.common.door.state);
+        (listener.poll_accept(context)).map_ok(|it| self.admit(state, it, has_tls))
     }
 
     fn take_closes(self, state: &mut State) -> Vec<Arc<Guest>> {
-        let mut closed = std::mem::take(&mut state.deferred);
+        let mut closed = Vec::from_iter(state.has_backlog.then_some(LISTENER));
+        closed.append(&mut state.deferred);
         self.kernel.take_news(&mut |number| closed.push(number));
         if closed.contains(&LISTENER) {
+            state.has_backlog = false;
             for listener in state.listeners.clone() {
-                let waiting = std::iter::from_fn(|| listener.accept_now().ok()).take(WAITING_MAX);
-                waiting.for_each(|it| self.admit(state, it, false));
+                state.has_backlog |= !(state.is_open && self.accept_all(state, &*listener));
             }
             let State { new, deferred, .. } = state;
             self.kernel.take_news(&mut |number| match number == LISTENER
@@ -144,6 +136,17 @@ impl Porter<'_> {
                 .into_iter()
                 .filter_map(|it| self.common.seats.guest(it)),
         )
+    }
+
+    /// Returns whether it has found the listener empty.
+    fn accept_all(self, state: &mut State, listener: &dyn Listener) -> bool {
+        for _ in 0..WAITING_MAX {
+            match listener.accept_now() {
+                Ok(accepted) => self.admit(state, accepted, false),
+                Err(error) => return error.kind() == io::ErrorKind::WouldBlock,
+            }
+        }
+        false
     }
 
     /// The set reports a `new` socket when it is added, however long ago it closed. So those go by the dates of
@@ -202,12 +205,15 @@ impl Porter<'_> {
             return common.seats.vacate(&guest);
         }
         let has_hung_up = socket.has_hung_up();
+        let connected_after = earlier(self.kernel.now(), socket.age()).min(state.accepted_until);
         if has_hung_up {
+            // No look has examined it.
+            _ = guest.closed_after.set(connected_after);
             state.new.insert(guest.number);
             common.seats.note_departure(&guest);
         }
         let entrance = Entrance {
-            connected_after: earlier(self.kernel.now(), socket.age()).min(common.door.told_until()),
+            connected_after,
             has_tls,
             has_hung_up,
         };

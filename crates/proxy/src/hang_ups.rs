@@ -34,8 +34,7 @@ pub struct HangUps {
     pub proxy: RefCell<Weak<Proxy>>,
     /// By id, all clients that are connected or have a request under way.
     pipelines: RefCell<HashMap<u64, Weak<Pipeline>>>,
-    /// Every session that was waiting for input, and had got some by then, has read it.
-    idle_at: Cell<Time>,
+    surveyed_at: Cell<Time>,
     polls: Cell<u32>,
     /// The clients that have left input with unknown keys, each with the poll and the time at which it did.
     unknown: RefCell<VecDeque<(u64, u32, Time)>>,
@@ -46,7 +45,7 @@ impl HangUps {
         HangUps {
             proxy: RefCell::default(),
             pipelines: RefCell::default(),
-            idle_at: Cell::default(),
+            surveyed_at: Cell::default(),
             polls: Cell::default(),
             unknown: RefCell::default(),
             clients,
@@ -72,12 +71,9 @@ impl HangUps {
         self.pipelines.borrow().get(&id)?.upgrade()
     }
 
-    /// Notes the closes that came before a write, which must go behind those clients' own. If the write
-    /// `was_polled`, it came before the runtime last polled its sockets, and this seldom takes a system call.
-    pub fn look(&self, was_polled: bool) {
-        if !was_polled || self.clients.common.door.is_unsettled() || self.kernel.has_polled_news() {
-            self.porter().look();
-        }
+    /// Notes all closes so far. A write that has been read by now must go behind those clients' own.
+    pub fn look(&self) {
+        self.porter().look();
         self.take_mail();
     }
 
@@ -116,9 +112,17 @@ impl HangUps {
         drop(close);
     }
 
-    /// A session that is still waiting for input had none at this time.
-    pub fn idle_at(&self) -> Time {
-        self.idle_at.get()
+    /// See [`Silence`](crate::silence::Silence).
+    pub fn surveyed_at(&self) -> Time {
+        self.surveyed_at.get()
+    }
+
+    /// `now` is from before this call.
+    fn survey(&self, now: Time) {
+        let before = self.surveyed_at.replace(now);
+        self.kernel.take_input(&mut |id| {
+            (self.pipeline(id).iter()).for_each(|it| it.host.silence.end(before))
+        });
     }
 
     pub fn note_unknown(&self, client: u64) {
@@ -129,10 +133,10 @@ impl HangUps {
     async fn poll(&self) {
         let began = self.kernel.now();
         self.kernel.compare_clocks(began);
-        self.look(false);
+        self.survey(began);
+        self.look();
         self.clients.compare_with_others();
         yield_now().await;
-        self.idle_at.set(began);
         self.polls.update(|it| it.wrapping_add(1));
         // A pause of the proxy does not count, since the client's session has had no turn in it.
         let is_over = |&mut (_, poll, at): &mut (u64, u32, Time)| {
@@ -181,7 +185,7 @@ pub async fn follow(cluster: &Rc<Cluster>) {
         }
         loop {
             poll_fn(|context| hang_ups.kernel.poll_news(context)).await;
-            hang_ups.look(false);
+            hang_ups.look();
         }
     };
     let take_mail = async {

@@ -34,7 +34,9 @@ pub struct Input {
     pipeline: Rc<Pipeline>,
     state: RefCell<State>,
     last_read: Cell<Option<Read>>,
-    /// The last read had to wait. So its first byte came before the runtime last polled its sockets.
+    /// The reader has given all that it had. One for TLS can hold what has left the socket long ago.
+    is_dry: Cell<bool>,
+    /// The last read had to wait, which does not prove that the socket was empty.
     pub has_waited: Cell<bool>,
 }
 
@@ -74,6 +76,7 @@ impl Input {
                 foresight: None,
             }),
             last_read: Cell::default(),
+            is_dry: Cell::new(false),
             has_waited: Cell::new(false),
         })
     }
@@ -85,7 +88,7 @@ impl Input {
             Some(dates) => dates,
             None => tokio::select! {
                 biased;
-                dates = poll_fn(|context| self.poll_more(context, buffer, self.has_waited.get())) => dates?,
+                dates = poll_fn(|context| self.poll_more(context, buffer)) => dates?,
                 // This is reached only if there is nothing to read yet.
                 () = async {
                     self.has_waited.set(true);
@@ -113,13 +116,7 @@ impl Input {
         Some(dates)
     }
 
-    /// `has_waited` says that the caller has been waiting for this socket, which was empty then.
-    fn poll_more(
-        &self,
-        context: &mut Context,
-        buffer: &mut Vec<u8>,
-        has_waited: bool,
-    ) -> Poll<Option<Dates>> {
+    fn poll_more(&self, context: &mut Context, buffer: &mut Vec<u8>) -> Poll<Option<Dates>> {
         let (seat, last) = (&self.pipeline.host, self.last_read.get());
         let began = seat.cluster.time();
         // The proxy may have stood still. Once a read has made room, the socket no longer shows that it was full.
@@ -130,7 +127,13 @@ impl Input {
         }
         let (state, length) = (&mut *self.state.borrow_mut(), buffer.len());
         if !state.has_ended {
-            state.has_ended = !ready!(poll_append(&mut state.reader, context, buffer));
+            let Poll::Ready(has_more) = poll_append(&mut state.reader, context, buffer) else {
+                self.is_dry.set(true);
+                let is_empty = || seat.socket().is_some_and(|it| it.unread_bytes() == 0);
+                seat.silence.resume(is_empty);
+                return Poll::Pending;
+            };
+            state.has_ended = !has_more;
         }
         if state.has_ended {
             return Poll::Ready(None);
@@ -143,8 +146,8 @@ impl Input {
         } else {
             0
         };
-        let idle_at = if has_waited {
-            seat.cluster.hang_ups.idle_at()
+        let idle_at = if self.is_dry.take() {
+            seat.silence.until(seat.cluster.hang_ups.surveyed_at())
         } else {
             Time(0)
         };
@@ -166,14 +169,9 @@ impl Input {
 
     /// False at the end.
     async fn read_ahead(&self) -> bool {
-        let mut has_waited = false;
         let chunk = poll_fn(|context| {
             let mut chunk = Vec::new();
-            let dates = ready!(self.poll_more(
-                context,
-                &mut chunk,
-                std::mem::replace(&mut has_waited, true)
-            ));
+            let dates = ready!(self.poll_more(context, &mut chunk));
             Poll::Ready(dates.map(|dates| (chunk, dates)))
         });
         let Some((mut chunk, dates)) = chunk.await else {
@@ -292,7 +290,7 @@ impl Input {
     pub async fn discard(self: Rc<Input>) {
         let mut buffer = Vec::new();
         while self.take_ahead(&mut buffer).is_some()
-            || (poll_fn(|context| self.poll_more(context, &mut buffer, false)).await).is_some()
+            || (poll_fn(|context| self.poll_more(context, &mut buffer)).await).is_some()
         {
             buffer.clear();
         }

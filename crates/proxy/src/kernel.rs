@@ -9,6 +9,7 @@ pub use linux::{Linux, LinuxListener, LinuxProcess};
 use scatterback_client::routing::Network;
 use scatterback_protocol::Time;
 use scatterback_protocol::door::Sighting;
+use std::any::Any;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -28,17 +29,22 @@ pub trait Kernel {
 
     /// Tells the ids of those in the set that have had news since any thread's last call, in that order.
     fn take_news(&self, report: &mut dyn FnMut(u64));
-    /// Whether this thread's last poll has shown any that this has not told. It takes no system call.
-    fn has_polled_news(&self) -> bool;
-    /// Ready when that is so.
+    /// Ready when the runtime has heard of some. That only prompts a look, and proves nothing.
     fn poll_news(&self, context: &mut Context) -> Poll<()>;
+
+    /// Adds a client's socket to a set that is this thread's own, until the socket is closed.
+    fn watch_input(&self, socket: &dyn Socket, id: u64) -> io::Result<()>;
+    /// Tells the ids of all in that set which have unread input, if any has come since the last call.
+    fn take_input(&self, report: &mut dyn FnMut(u64));
 }
 
 pub trait Listener: Send + Sync {
     fn is_tcp(&self) -> bool;
+    /// No connection is older.
+    fn opened_after(&self) -> Time;
     /// For the thread that has opened it.
     fn poll_accept(&self, context: &mut Context) -> Poll<io::Result<Accepted>>;
-    /// The same for a connection that the runtime may not know of yet. It fails if none is waiting.
+    /// The same for a connection that the runtime may not know of yet. It fails with `WouldBlock` if none is waiting.
     fn accept_now(&self) -> io::Result<Accepted>;
     /// Adds it to the kernel's set, until it is dropped.
     fn watch(&self, id: u64) -> io::Result<()>;
@@ -59,7 +65,7 @@ pub trait Stream: AsyncRead + AsyncWrite + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Unpin> Stream for T {}
 
 /// What can be learnt of a client's connection, for as long as its stream lasts.
-pub trait Socket: Send + Sync {
+pub trait Socket: Any + Send + Sync {
     /// Adds it to the kernel's set, which reports its hang-up once.
     fn watch(&self, id: u64) -> io::Result<()>;
     /// Sends a few bytes on a new connection, which has room for them.

@@ -9,7 +9,7 @@
 //! | `threads` | what all threads share |
 //! | `door`, `seats` | finding connections and closes in one order, and choosing a thread for each client |
 //! | `hall`, `listener`, `clients` | beginning to serve a connection, and the memory that all hold |
-//! | `input`, `session` | one client's requests, and how each is run |
+//! | `input`, `silence`, `session` | one client's requests, when they came, and how each is run |
 //! | [`machine`] | the core, without I/O: the order of effects, retries, and stamps against late writes |
 //! | `pipeline`, `hang_ups` | what that core needs of a client's socket, and of the runtime |
 //! | [`kernel`] | sockets and the clock, behind traits |
@@ -51,6 +51,7 @@ mod replies;
 mod request;
 mod seats;
 mod session;
+mod silence;
 mod stats;
 mod threads;
 
@@ -159,13 +160,16 @@ impl Proxy {
     }
 
     /// Takes clients from when it has a map until `stop`, and then waits until all threads have finished the commands
-    /// that have begun. It fails only if the cluster refuses its login or it refuses the cluster's certificate, at the start.
+    /// that have begun. It fails only at the start, as when the cluster refuses its login or it refuses the cluster's certificate.
     pub async fn run(
         self: Rc<Proxy>,
         listeners: Vec<Arc<dyn Listener>>,
         stop: impl Future<Output = ()>,
     ) -> io::Result<()> {
         let _hall = self.open_hall();
+        // Under TLS, nobody can send a request before being accepted, so there is no hurry.
+        let plain = listeners.iter().filter(|it| !self.has_tls(&***it));
+        self.common.door.watch(plain.cloned().collect())?;
         let accept = async {
             self.cluster.await_map(|map| !map.nodes().is_empty()).await;
             // Without the cluster's clock, a write is stamped as below feature level 9.
@@ -176,6 +180,7 @@ impl Proxy {
             };
             let _ = timeout(CLOCK_PATIENCE, has_heard).await;
             tracing::info!("proxy is ready");
+            self.common.door.open();
             let accept = listeners
                 .into_iter()
                 .map(|it| listener::accept_for(it, &self));
@@ -203,6 +208,10 @@ impl Proxy {
             () = self.lines.keep_telling(&self.cluster) => Ok(()),
             failure = follow => failure,
         }
+    }
+
+    fn has_tls(&self, listener: &dyn Listener) -> bool {
+        self.common.config.client_tls.is_some() && listener.is_tcp()
     }
 
     /// It must be a task, so that it yields to all others. That ends when the result is dropped.

@@ -56,15 +56,11 @@ impl Greeter {
 /// It never returns.
 pub async fn accept_for(listener: Arc<dyn Listener>, proxy: &Proxy) {
     let hang_ups = &proxy.cluster.hang_ups;
-    let has_tls = proxy.common.config.client_tls.is_some() && listener.is_tcp();
-    // Under TLS, nobody can send a request before being accepted, so there is no hurry.
-    if !has_tls && let Err(error) = proxy.common.door.watch(&listener) {
-        tracing::warn!(%error, "cannot watch for new connections");
-    }
+    let has_tls = proxy.has_tls(&*listener);
     loop {
         // Accepting first would hide which closes came before the connection.
         let accept = poll_fn(|context| {
-            hang_ups.look(true);
+            hang_ups.look();
             (hang_ups.porter()).poll_accept(&*listener, has_tls, context)
         });
         if let Err(error) = accept.await {
@@ -82,14 +78,15 @@ pub async fn accept_for(listener: Arc<dyn Listener>, proxy: &Proxy) {
 pub fn seat(proxy: &Rc<Proxy>, guest: Arc<Guest>, accepted: Accepted, entrance: Entrance) {
     let (proxy, addr) = (proxy.clone(), accepted.addr.map(|it| it.to_string()));
     let client = proxy.clients.add(guest, addr.unwrap_or("unix".into()));
-    let stream = match (accepted.stream)() {
+    let (cluster, id) = (&proxy.cluster, proxy.common.id_of_client(client.id));
+    let watched = cluster.kernel.watch_input(&*accepted.socket, id);
+    let stream = match watched.and_then(|()| (accepted.stream)()) {
         Ok(stream) => stream,
         Err(error) => return tracing::warn!(%error, "cannot serve a client's connection"),
     };
     if entrance.has_hung_up {
         client.note_departure();
     }
-    let (cluster, id) = (&proxy.cluster, proxy.common.id_of_client(client.id));
     let seat = Seat::new(cluster.clone(), &client, accepted.socket);
     let pipeline = Pipeline::new(seat, id, cluster.order.clone(), entrance.connected_after);
     cluster.hang_ups.add(&pipeline);

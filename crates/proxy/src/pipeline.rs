@@ -11,6 +11,7 @@ use crate::machine::{
 use crate::map::Node;
 use crate::output::Output;
 use crate::replies;
+use crate::silence::Silence;
 use crate::{kernel, lock};
 use futures_util::FutureExt;
 use scatterback_client::Error;
@@ -46,6 +47,7 @@ pub struct Seat {
     /// None once the connection has ended.
     pub socket: RefCell<Option<Arc<dyn kernel::Socket>>>,
     pub is_tcp: bool,
+    pub silence: Silence,
     pub has_hung_up: Latch,
     /// The kernel has seen it wait before that, which a paused proxy cannot.
     pub has_stayed: Cell<bool>,
@@ -86,6 +88,7 @@ impl Seat {
             cluster,
             socket: RefCell::new(Some(socket)),
             is_tcp: client.guest.is_tcp,
+            silence: Silence::default(),
             has_hung_up: Latch::default(),
             has_stayed: Cell::new(false),
             must_read_on: Notify::new(),
@@ -159,6 +162,8 @@ impl Host for Seat {
     }
 
     fn sight(&self) -> Sighting {
+        // Undated input of a later close counts from the door's last look, and must not seem older than this sign.
+        self.cluster.hang_ups.porter().look();
         let ended = Sighting {
             socket: Socket::Reset,
             ..Sighting::default()
@@ -178,11 +183,11 @@ impl Host for Seat {
     fn told_until(&self) -> Time {
         // The door notes a close before it moves that time.
         let told_until = self.cluster.common.door.told_until();
-        (self.output.client().guest.close.get()).map_or(told_until, |it| it.1)
+        *(self.output.client().guest.closed_after.get()).unwrap_or(&told_until)
     }
 
     fn number_of_close(&self) -> Option<Number> {
-        self.output.client().guest.close.get().map(|it| it.0)
+        self.output.client().guest.close.get().copied()
     }
 
     fn note_unknown(&self, client: u64) {
@@ -195,7 +200,7 @@ impl Host for Seat {
 
     fn report_closes(&self) {
         if !self.has_hung_up.is_set() {
-            self.cluster.hang_ups.look(false);
+            self.cluster.hang_ups.look();
         }
     }
 

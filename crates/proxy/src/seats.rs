@@ -46,8 +46,10 @@ pub struct Guest {
     pub is_tcp: bool,
     /// It is taken before its connection is closed.
     pub socket: Mutex<Option<Arc<dyn Socket>>>,
-    /// Once its close has been found: the number of that, and a time before it.
-    pub close: OnceLock<(Number, Time)>,
+    /// The number of its close, once a look has found that.
+    pub close: OnceLock<Number>,
+    /// A time before its close. It is set by then at the latest.
+    pub closed_after: OnceLock<Time>,
     /// What is charged to it.
     pub bytes: AtomicUsize,
     /// A node is checking its password.

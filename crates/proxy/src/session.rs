@@ -30,7 +30,6 @@ use crate::{Proxy, any_node};
 use futures_util::FutureExt;
 use futures_util::future::FusedFuture;
 use scatterback_client::{Command, Error};
-use scatterback_protocol::stamp::GRACE;
 use scatterback_resp::parser::{Parsed, Parser, REQUEST_BYTES_MAX};
 use scatterback_resp::shape::Split;
 use scatterback_resp::slot::Slot;
@@ -74,9 +73,8 @@ struct Session {
     watch: Option<Watch>,
     subscriptions: Subscriptions,
     requests_as_unauthenticated: u8,
-    /// Whether the next write of the last read came before the runtime polled its sockets. None once the
-    /// closes that came before that read have all been noted.
-    was_polled: Option<bool>,
+    /// The closes that came before the last read have all been noted.
+    has_looked: bool,
     /// The present request is all that the last read has brought.
     has_come_alone: bool,
     /// By when it must have authenticated.
@@ -105,7 +103,7 @@ pub async fn serve(proxy: Rc<Proxy>, pipeline: Rc<Pipeline>, stream: Box<dyn Str
         watch: None,
         subscriptions: Subscriptions::new(&client, &pipeline),
         requests_as_unauthenticated: 0,
-        was_polled: None,
+        has_looked: false,
         has_come_alone: false,
         authenticate_by: Instant::now() + UNAUTHENTICATED_TIMEOUT,
         proxy: proxy.clone(),
@@ -177,7 +175,7 @@ impl Session {
             self.proxy.has_input.notify_one();
             charge.set(buffer.capacity());
             let mut start = 0;
-            self.was_polled = Some(input.has_waited.get());
+            self.has_looked = false;
             loop {
                 let may_write = self.identity.role > Some(Role::ReadOnly);
                 if !self.output().has_room() {
@@ -247,7 +245,6 @@ impl Session {
                     }
                 }
                 (start, request) = (start + parser.finish(), request + 1);
-                self.was_polled = self.was_polled.map(|_| false);
                 if self.transaction.is_none() {
                     input.pass(request);
                 }
@@ -364,29 +361,21 @@ impl Session {
             match self.proxy.cluster.gates.enter(to) {
                 Ok(pass) => _ = self.output().pass.replace(Some(pass)),
                 Err(pass) => {
-                    self.was_polled = Some(false);
+                    self.has_looked = false;
                     Box::pin(await_pass(&self.pipeline, pass)).await?
                 }
             }
         }
         caller.is_deep = self.output().is_deep();
         let may_write = entry.writes || is_in_transaction || !entry.fits_transaction();
-        let (hang_ups, door) = (&self.proxy.cluster.hang_ups, &self.proxy.common.door);
-        if let (true, Some(was_polled)) = (may_write, self.was_polled) {
-            // The proxy may have stood still since the runtime's poll.
-            let input = self.pipeline.dates_of_input();
-            let was_polled =
-                was_polled && !input.is_provisional && input.date < door.told_until() + GRACE / 2;
-            hang_ups.look(was_polled);
-            self.was_polled = was_polled.then_some(true);
+        let hang_ups = &self.proxy.cluster.hang_ups;
+        if may_write && !std::mem::replace(&mut self.has_looked, true) {
+            hang_ups.look();
         }
         let mut ask = self.pipeline.ask(self.output().next_place(), may_write);
-        if may_write {
-            // Another thread may just have given this client's close a lower number, which the write must go by.
-            while hang_ups.take_mail() {
-                ask = self.pipeline.ask(ask.place, may_write);
-            }
-            door.note_told_until(ask.dates.date);
+        // Another thread may just have given this client's close a lower number, which the write must go by.
+        while may_write && hang_ups.take_mail() {
+            ask = self.pipeline.ask(ask.place, may_write);
         }
         let origin = Origin {
             caller,

@@ -57,7 +57,7 @@ pub use local_peer::local_peer_reads;
 pub use notes::Notes;
 pub use spin::Spin;
 pub use sys::{
-    HangUps, check_hang_ups, glimpse, has_gone, has_hung_up, heard_after_data, keep_freed_memory,
+    Watched, check_hang_ups, glimpse, has_gone, has_hung_up, heard_after_data, keep_freed_memory,
     raise_file_limit, since_last_sent, take_short_turns, unacknowledged_bytes, unread_bytes,
 };
 

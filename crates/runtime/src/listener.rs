@@ -64,6 +64,10 @@ impl Listener {
         }
     }
 
+    pub fn pause(&mut self, now: Time) {
+        self.due = now + PAUSE_AFTER_ERROR;
+    }
+
     pub fn due(&self) -> Time {
         self.due
     }
@@ -93,7 +97,7 @@ impl Listener {
                 Err(error) => {
                     // The callers stay in the backlog, and no new event will remind us of them.
                     tracing::warn!(%error, "cannot accept a connection");
-                    self.due = now + PAUSE_AFTER_ERROR;
+                    self.pause(now);
                 }
             }
         }

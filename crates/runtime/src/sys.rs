@@ -242,16 +242,16 @@ pub fn glimpse(socket: std::os::fd::RawFd, is_tcp: bool) -> door::Sighting {
     }
 }
 
-/// Sockets that are watched for what [`has_hung_up`] shows. It is readable while it has one to report.
-pub struct HangUps(OwnedFd);
+/// Sockets that are watched for hang-ups or for input. It is readable while it has one to report.
+pub struct Watched(OwnedFd);
 
-impl HangUps {
-    pub fn new() -> io::Result<HangUps> {
-        Ok(HangUps(epoll::create(epoll::CreateFlags::CLOEXEC)?))
+impl Watched {
+    pub fn new() -> io::Result<Watched> {
+        Ok(Watched(epoll::create(epoll::CreateFlags::CLOEXEC)?))
     }
 
-    /// The socket is reported at most once, and leaves the set when it is closed.
-    pub fn add(&self, socket: std::os::fd::RawFd, id: u64) -> io::Result<()> {
+    /// The socket is reported once, for what [`has_hung_up`] shows. It leaves the set when it is closed.
+    pub fn add_for_hang_up(&self, socket: std::os::fd::RawFd, id: u64) -> io::Result<()> {
         self.add_for(
             socket,
             id,
@@ -259,8 +259,8 @@ impl HangUps {
         )
     }
 
-    /// It is reported whenever connections have come that are not yet accepted, since those may have hung up.
-    pub fn add_listener(&self, socket: std::os::fd::RawFd, id: u64) -> io::Result<()> {
+    /// It is reported whenever more has come and something is still unread, or for a listener not yet accepted.
+    pub fn add_for_input(&self, socket: std::os::fd::RawFd, id: u64) -> io::Result<()> {
         self.add_for(socket, id, epoll::EventFlags::IN | epoll::EventFlags::ET)
     }
 
@@ -281,20 +281,25 @@ impl HangUps {
         )?)
     }
 
-    /// Reports those that have hung up since the last call, in that order. It does not wait.
+    /// Reports all that have had news since the last call, in that order. It does not wait.
     pub fn take(&self, mut report: impl FnMut(u64)) {
         const BATCH: usize = 64;
         let (mut room, at_once) = ([MaybeUninit::uninit(); BATCH], Timespec::default());
-        while let Ok((events, _)) = epoll::wait(&self.0, &mut room, Some(&at_once)) {
-            events.iter().for_each(|it| report(it.data.u64()));
-            if events.len() < BATCH {
-                break;
+        loop {
+            match epoll::wait(&self.0, &mut room, Some(&at_once)) {
+                Ok((events, _)) => {
+                    events.iter().for_each(|it| report(it.data.u64()));
+                    if events.len() < BATCH {
+                        return;
+                    }
+                }
+                Err(error) => assert_eq!(error, rustix::io::Errno::INTR, "an epoll can be read"),
             }
         }
     }
 }
 
-impl AsRawFd for HangUps {
+impl AsRawFd for Watched {
     fn as_raw_fd(&self) -> std::os::fd::RawFd {
         self.0.as_raw_fd()
     }

@@ -76,7 +76,7 @@ pub fn announce_resumed(link: &Link, since: Instant) {
 
 /// Looks whether the client has hung up.
 pub fn has_left(pipeline: &Pipeline) -> bool {
-    pipeline.host.cluster.hang_ups.look(false);
+    pipeline.host.cluster.hang_ups.look();
     pipeline.host.has_hung_up.is_set()
 }
 
@@ -96,7 +96,7 @@ pub async fn keep_vouching(cluster: &Cluster) {
     while cluster.home.is_below_level_9() {
         sleep(BETWEEN_ROUNDS).await;
         let (map, now) = (cluster.map(), cluster.time());
-        cluster.hang_ups.look(false);
+        cluster.hang_ups.look();
         let mut present = HashMap::<Node, Vec<i64>>::default();
         for (&name, (node, pipeline)) in cluster.waiters.0.borrow().iter() {
             if !pipeline.host.has_hung_up.is_set() {

@@ -7,7 +7,8 @@ use rustix::net::SendFlags;
 use scatterback_client::routing::{Network, Tcp};
 use scatterback_protocol::Time;
 use scatterback_protocol::door::Sighting;
-use scatterback_runtime::{self as runtime, Almanac, Arrival, HangUps, note_arrivals};
+use scatterback_runtime::{self as runtime, Almanac, Arrival, Watched, note_arrivals};
+use std::any::Any;
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
@@ -22,11 +23,13 @@ use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
 
 /// What all threads share.
 pub struct LinuxProcess {
-    watched: HangUps,
+    watched: Watched,
+    began: Time,
     almanac: Mutex<Almanac>,
 }
 
-pub struct Linux(AsyncFd<Arc<LinuxProcess>>);
+/// The second part has this thread's clients.
+pub struct Linux(AsyncFd<Arc<LinuxProcess>>, Watched);
 
 pub struct LinuxListener(Arc<LinuxProcess>, Sockets);
 
@@ -50,10 +53,12 @@ impl AsRawFd for LinuxProcess {
 }
 
 impl LinuxProcess {
+    /// It must be made before its listeners are opened.
     pub fn new() -> io::Result<Arc<LinuxProcess>> {
         runtime::check_hang_ups()?;
         Ok(Arc::new(LinuxProcess {
-            watched: HangUps::new()?,
+            watched: Watched::new()?,
+            began: runtime::clock::now(),
             almanac: Mutex::default(),
         }))
     }
@@ -63,7 +68,7 @@ impl LinuxProcess {
     pub fn for_this_thread(self: &Arc<Self>) -> io::Result<Rc<Linux>> {
         // SAFETY: the set owns its file, and keeps it open until it is dropped.
         let watched = unsafe { AsyncFd::register_with_interest(self.clone(), Interest::READABLE) }?;
-        Ok(Rc::new(Linux(watched)))
+        Ok(Rc::new(Linux(watched, Watched::new()?)))
     }
 
     pub fn listen_by_tcp(self: &Arc<Self>, listener: TcpListener) -> io::Result<LinuxListener> {
@@ -138,16 +143,6 @@ impl Kernel for Linux {
         self.0.get_ref().watched.take(report)
     }
 
-    fn has_polled_news(&self) -> bool {
-        let mut has_news = false;
-        // That error has the runtime wait for more.
-        let _ = self.0.try_io::<()>(Interest::READABLE, |_| {
-            has_news = true;
-            Err(io::ErrorKind::WouldBlock.into())
-        });
-        has_news
-    }
-
     fn poll_news(&self, context: &mut Context) -> Poll<()> {
         // It fails only while the runtime ends.
         match ready!(self.0.poll_read_ready(context)) {
@@ -156,11 +151,24 @@ impl Kernel for Linux {
         }
         Poll::Ready(())
     }
+
+    fn watch_input(&self, socket: &dyn Socket, id: u64) -> io::Result<()> {
+        let socket: &LinuxSocket = (socket as &dyn Any).downcast_ref().expect("it is ours");
+        self.1.add_for_input(socket.socket, id)
+    }
+
+    fn take_input(&self, report: &mut dyn FnMut(u64)) {
+        self.1.take(report)
+    }
 }
 
 impl Listener for LinuxListener {
     fn is_tcp(&self) -> bool {
         matches!(self.1, Sockets::Tcp(..))
+    }
+
+    fn opened_after(&self) -> Time {
+        self.0.began
     }
 
     fn poll_accept(&self, context: &mut Context) -> Poll<io::Result<Accepted>> {
@@ -188,13 +196,13 @@ impl Listener for LinuxListener {
             Sockets::Tcp(_, copy) => copy.as_raw_fd(),
             Sockets::Unix(_, copy) => copy.as_raw_fd(),
         };
-        self.0.watched.add_listener(socket, id)
+        self.0.watched.add_for_input(socket, id)
     }
 }
 
 impl Socket for LinuxSocket {
     fn watch(&self, id: u64) -> io::Result<()> {
-        self.process.watched.add(self.socket, id)
+        self.process.watched.add_for_hang_up(self.socket, id)
     }
 
     #[expect(unsafe_code)]

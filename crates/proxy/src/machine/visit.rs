@@ -270,9 +270,11 @@ impl Visit {
         }
         it.undated = None;
         let sign = self.visitor.borrow().seen(dates);
+        // If its close may be stuck, the door keeps no write behind it. So one of the same date counts as later.
+        let tie = Duration::from_nanos(u64::from(it.seen < dates.date));
         Stamp {
             date: clock.at(dates.date),
-            seen: on_clock(clock, sign, it.seen).max(it.outlived.get()),
+            seen: earlier(on_clock(clock, sign, it.seen), tie).max(it.outlived.get()),
             deadline: match it.has_no_grace {
                 true => Time(0),
                 // A hidden pause may lie between any two times, so the grace is counted from its start.

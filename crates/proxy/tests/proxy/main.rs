@@ -14,6 +14,7 @@ mod messages;
 mod moves;
 mod outcomes;
 mod overload;
+mod proofs;
 mod real_sockets;
 mod rig;
 mod scripts;

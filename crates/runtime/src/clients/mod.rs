@@ -166,9 +166,8 @@ impl Clients {
                 false => self.look(key, self.noticed_before, port),
             }
         }
-        // A listener that has failed counts as empty, or writes would wait for as long as that lasts. Under
-        // TLS, nobody can send a request before being accepted.
-        if self.listener.due() > now || self.tls.is_some() {
+        // Under TLS, nobody can send a request before being accepted.
+        if self.listener.due() == Time::NEVER || self.tls.is_some() {
             self.accepted_until = self.noticed_until;
             self.crowds.clear();
             return port.set_hang_ups_told_until(Time::NEVER);
@@ -177,8 +176,14 @@ impl Clients {
         while let Some((_, at)) = self.crowds.pop_front_if(|it| it.0 <= accepted) {
             self.accepted_until = at;
         }
-        let at = clock::now();
-        self.crowds.push_back((self.listener.arrived(), at));
+        // No write waits for a listener that has failed. Those that it holds keep their dates.
+        if self.listener.due() > now {
+            return port.set_hang_ups_told_until(Time::NEVER);
+        }
+        // A kernel that does not count them says that none is waiting.
+        let (at, arrived) = (clock::now(), self.listener.arrived());
+        self.crowds
+            .extend((arrived > accepted).then_some((arrived, at)));
         port.set_hang_ups_told_until(self.accepted_until);
     }
 

@@ -243,6 +243,17 @@ fn a_close_between_the_poll_and_a_read_counts_before_what_came_after_it() {
 }
 
 #[test]
+fn a_connection_that_could_not_be_accepted_is_as_old_as_its_data() {
+    let mut rig = Rig::new();
+    rig.clients.listener.pause(clock::now());
+    let mut caller = rig.connect();
+    send(&mut caller, true);
+    let (closed_at, number) = (clock::now(), number_of(&caller));
+    rig.turn_until(|rig| rig.port.inputs.contains_key(&number));
+    assert!(rig.port.closes[&number] <= closed_at);
+}
+
+#[test]
 fn so_does_one_behind_a_crowd_of_new_connections() {
     for is_after_a_flood in [false, true] {
         let mut rig = Rig::new();

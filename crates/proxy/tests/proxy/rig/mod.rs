@@ -7,6 +7,7 @@ mod socket;
 mod world;
 
 pub use nodes::{Layout, Request};
+pub use process::EVENTS_MAX;
 pub use socket::Socket;
 pub use world::{Barrier, Instant, now, sleep, spawn};
 
@@ -138,7 +139,7 @@ impl Rig {
         self.connect_by(false)
     }
 
-    fn connect_by(&self, is_tcp: bool) -> Connection {
+    pub fn connect_by(&self, is_tcp: bool) -> Connection {
         let socket = self.proxy.connect(is_tcp);
         socket.set_read_timeout(PATIENCE * 6);
         socket.set_write_timeout(PATIENCE * 6);
@@ -163,6 +164,13 @@ impl Rig {
         sleep(Duration::from_millis(100));
         act();
         self.proxy.is_paused.set(false);
+    }
+
+    /// The proxy's accepts fail during `act`.
+    pub fn while_out_of_files(&self, act: impl FnOnce()) {
+        self.proxy.set_out_of_files(true);
+        act();
+        self.proxy.set_out_of_files(false);
     }
 
     /// Only these threads stand still, until the next call.
@@ -282,7 +290,9 @@ impl Connection {
     pub fn ask_first_apart(&mut self, commands: &str, replies: usize) -> String {
         let (first, rest) = commands.split_once(';').unwrap();
         self.ask(first, 0);
-        world::take_turns();
+        while !self.0.is_all_read() {
+            world::take_turns();
+        }
         self.ask(rest, replies)
     }
 

@@ -7,14 +7,15 @@ use super::{SETTING, Setting};
 use futures_util::future::BoxFuture;
 use scatterback_client::routing::{Network, Stream};
 use scatterback_protocol::Time;
-use scatterback_proxy::kernel::{Accepted, Kernel, Listener};
+use scatterback_proxy::kernel::{self, Accepted, Kernel, Listener};
 use scatterback_proxy::{Common, Config, Proxy, Stats};
-use std::cell::Cell;
+use std::any::Any;
+use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
 use std::rc::Rc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, Once, OnceLock};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
@@ -23,6 +24,8 @@ use tokio::sync::Notify;
 
 /// In [`Setting::Threads`].
 const THREADS: usize = 3;
+/// One poll of the runtime returns only so many, as tokio's does.
+pub const EVENTS_MAX: usize = 1024;
 
 pub struct Process {
     machine: Arc<Machine>,
@@ -50,12 +53,15 @@ struct Machine {
     threads: usize,
     /// Each connection goes to the thread after the last one's.
     accepted: AtomicUsize,
+    is_out_of_files: AtomicBool,
+    began: Time,
     nodes: Arc<Nodes>,
     events: Arc<Mutex<Events>>,
     sockets: Mutex<Vec<Handle>>,
 }
 
-struct Fake(Arc<Machine>);
+/// The second part has this thread's clients.
+struct Fake(Arc<Machine>, RefCell<Vec<(u64, Handle)>>);
 
 /// The connections that wait at a listener.
 struct Queue {
@@ -83,6 +89,8 @@ impl Process {
                 1
             },
             accepted: AtomicUsize::new(0),
+            is_out_of_files: AtomicBool::new(false),
+            began: Time(0) + now(),
             nodes,
             events,
             sockets,
@@ -101,7 +109,11 @@ impl Process {
             Thread::start(|| {
                 let make = || Common::new(config.take().unwrap(), machine.threads).unwrap();
                 let common = common.get_or_insert_with(make).clone();
-                Proxy::new(common, number, Rc::new(Fake(machine.clone())))
+                Proxy::new(
+                    common,
+                    number,
+                    Rc::new(Fake(machine.clone(), RefCell::default())),
+                )
             })
         }));
         let (stop, first) = (Rc::new(Notify::new()), &threads[0]);
@@ -145,6 +157,11 @@ impl Process {
     /// Its kernel dates all that it reads from now on so much too early.
     pub fn misdate(&self, by: Duration) {
         self.machine.events.lock().unwrap().misdates_by = by;
+    }
+
+    /// Its accepts fail meanwhile.
+    pub fn set_out_of_files(&self, is_so: bool) {
+        self.machine.is_out_of_files.store(is_so, Relaxed)
     }
 
     pub fn stop(&self) {
@@ -195,7 +212,7 @@ impl Thread {
     fn take_turn(&self, machine: &Machine, is_brief: bool) {
         let panics = PANICS.get();
         self.runtime.block_on(async {
-            let wakers = std::mem::take(&mut machine.events.lock().unwrap().wakers);
+            let wakers = machine.poll();
             wakers.into_iter().for_each(Waker::wake);
             tokio::time::advance(now() - self.ran_at.replace(now())).await;
             self.is_idle.lock().unwrap().0 = is_brief;
@@ -247,6 +264,11 @@ impl Machine {
         self.sockets.lock().unwrap().push(socket.handle().clone());
     }
 
+    fn poll(&self) -> Vec<Waker> {
+        let wakers = &mut self.events.lock().unwrap().wakers;
+        Vec::from_iter(wakers.drain(..wakers.len().min(EVENTS_MAX)))
+    }
+
     fn close_all(&self) {
         self.sockets.lock().unwrap().iter().for_each(Handle::close)
     }
@@ -284,12 +306,22 @@ impl Kernel for Fake {
         news.into_iter().for_each(report)
     }
 
-    fn has_polled_news(&self) -> bool {
-        !self.0.events.lock().unwrap().news.is_empty()
+    fn watch_input(&self, socket: &dyn kernel::Socket, id: u64) -> io::Result<()> {
+        let handle: &Handle = (socket as &dyn Any).downcast_ref().unwrap();
+        self.1.borrow_mut().push((id, handle.clone()));
+        Ok(())
+    }
+
+    fn take_input(&self, report: &mut dyn FnMut(u64)) {
+        self.1.borrow_mut().retain(|(id, socket)| {
+            let has_news = socket.take_news();
+            (has_news == Some(true)).then(|| report(*id));
+            has_news.is_some()
+        })
     }
 
     fn poll_news(&self, context: &mut Context) -> Poll<()> {
-        if self.has_polled_news() {
+        if !self.0.events.lock().unwrap().news.is_empty() {
             return Poll::Ready(());
         }
         self.0.events.lock().unwrap().awaits_news = Some(context.waker().clone());
@@ -302,17 +334,30 @@ impl Listener for Queue {
         self.is_tcp
     }
 
+    fn opened_after(&self) -> Time {
+        self.machine.began
+    }
+
     fn poll_accept(&self, context: &mut Context) -> Poll<io::Result<Accepted>> {
         *self.waker.lock().unwrap() = Some(context.waker().clone());
-        (self.accept_now()).map_or(Poll::Pending, |it| Poll::Ready(Ok(it)))
+        if self.waiting.lock().unwrap().is_empty() {
+            return Poll::Pending;
+        }
+        Poll::Ready(self.accept_now())
     }
 
     fn accept_now(&self) -> io::Result<Accepted> {
+        if self.machine.is_out_of_files.load(Relaxed) {
+            return Err(io::Error::other("too many open files"));
+        }
         let socket = (self.waiting.lock().unwrap().pop_front()).ok_or(io::ErrorKind::WouldBlock)?;
         let port = self.machine.sockets.lock().unwrap().len() as u16;
         Ok(Accepted {
             socket: Arc::new(socket.handle().clone()),
-            stream: Box::new(|| Ok(Box::new(socket))),
+            stream: Box::new(|| {
+                socket.register();
+                Ok(Box::new(socket))
+            }),
             thread: Some(self.machine.accepted.fetch_add(1, Relaxed) % self.machine.threads),
             addr: self.is_tcp.then(|| ([127, 0, 0, 1], port).into()),
         })
@@ -320,6 +365,9 @@ impl Listener for Queue {
 
     fn watch(&self, id: u64) -> io::Result<()> {
         self.watched_as.set(id).unwrap();
+        if !self.waiting.lock().unwrap().is_empty() {
+            self.machine.events.lock().unwrap().report(id);
+        }
         Ok(())
     }
 }

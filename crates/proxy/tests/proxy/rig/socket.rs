@@ -77,6 +77,10 @@ struct Side {
     /// Those of the proxy that has it.
     events: Option<Arc<Mutex<Events>>>,
     watched_as: Option<u64>,
+    /// Input has come since the proxy's last survey.
+    has_news: bool,
+    /// The runtime has yet to poll it for the first time, and takes it for empty.
+    is_new: bool,
 }
 
 impl Events {
@@ -111,6 +115,10 @@ impl Socket {
         (self.handle()).change(|it| it.events = Some(events.clone()))
     }
 
+    pub fn register(&self) {
+        self.handle().change(|it| it.is_new = true)
+    }
+
     pub fn reset_on_close(&self) {
         self.handle().change(|it| it.resets_on_close = true)
     }
@@ -138,6 +146,12 @@ impl Socket {
     pub fn await_input(&self, patience: Duration) -> bool {
         let peek = |context: &mut Context| self.handle().poll_read(context, &mut []);
         wait(Some(patience), peek).is_some()
+    }
+
+    /// By the other side.
+    pub fn is_all_read(&self) -> bool {
+        let Handle(_, side) = self.handle();
+        self.handle().wire().sides[1 - side].unread.is_empty()
     }
 
     /// Drops what has come, which would turn a close into a reset.
@@ -186,6 +200,12 @@ impl Handle {
         result
     }
 
+    /// Whether input has come since the last call, and some is unread. None once it is closed.
+    pub fn take_news(&self) -> Option<bool> {
+        let side = &mut self.wire().sides[self.1];
+        (!side.is_closed).then(|| std::mem::take(&mut side.has_news) && !side.unread.is_empty())
+    }
+
     pub fn close(&self) {
         let is_tcp = self.wire().is_tcp;
         self.change(|it| {
@@ -200,7 +220,11 @@ impl Handle {
 
     fn poll_read(&self, context: &Context, buffer: &mut [u8]) -> Poll<io::Result<usize>> {
         self.change(|it| {
-            if it.unread.is_empty() && !it.has_heard_end && !it.is_closed {
+            if std::mem::take(&mut it.is_new) {
+                it.wakers[0] = Some(context.waker().clone());
+                it.wake(0);
+                return Poll::Pending;
+            } else if it.unread.is_empty() && !it.has_heard_end && !it.is_closed {
                 it.wakers[0] = Some(context.waker().clone());
                 return Poll::Pending;
             } else if it.unread.is_empty() && std::mem::take(&mut it.has_error) {
@@ -259,6 +283,7 @@ impl Wire {
             let mut packet = merged.unwrap_or_default().0;
             packet.extend(sender.unsent.drain(..length));
             receiver.unread.push_back((packet, now()));
+            receiver.has_news = true;
             receiver.wake(0);
             room -= length;
         }
