@@ -111,6 +111,7 @@ master's keys waited until its whole log had been replayed.
 - [late-writes-at-the-proxy.md](late-writes-at-the-proxy.md): vouching for a client in place of judging its close, and the order that is kept
 - [clocks-that-lag.md](clocks-that-lag.md): why a door's clock never leads, and the last ways in which an abandoned write undid a newer one
 - [the-proxy-as-a-door.md](the-proxy-as-a-door.md): dates in place of a judgement of closes, and sockets that have no dates
+- [dates-by-proof.md](dates-by-proof.md): a door claims only what it has examined
 - [virtual-time-at-the-proxy.md](virtual-time-at-the-proxy.md): the whole proxy on a fake kernel, with scenes that block
 - [interrupted-looks.md](interrupted-looks.md): the late write that two audits met, and a proxy without room
 - [late-repeats.md](late-repeats.md): keeping a hot key for a late write in place of a grace, and the proxy's other late writes

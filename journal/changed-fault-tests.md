@@ -790,3 +790,7 @@ Each file lists the changes and their verdicts. Their second and third readers a
 ## A second reading of the changes for heavy loads
 
 - [review-heavy-loads.md](changed-fault-tests/review-heavy-loads.md)
+
+## Dates by proof
+
+- [dates-by-proof.md](changed-fault-tests/dates-by-proof.md)

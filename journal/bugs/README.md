@@ -95,6 +95,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 ## Fixed
 
 - [abandoned-head-kept](abandoned-head-kept.md): A backup whose disk had hung kept the file of an empty head
+- [dated-without-proof](dated-without-proof.md): A door dated abandoned writes too late, and they undid confirmed ones
 - [job-sees-an-earlier-time](job-sees-an-earlier-time.md): A long script saw a time from before the write of one of its keys
 - [old-function-behind-a-cut](old-function-behind-a-cut.md): A dead master ran an old function after its replacement was confirmed
 - [abandoned-script-keeps-locks](abandoned-script-keeps-locks.md): A long script kept its keys after its client had timed out and closed
