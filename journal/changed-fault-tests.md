@@ -794,3 +794,7 @@ Each file lists the changes and their verdicts. Their second and third readers a
 ## Pauses that are complete, and rolls from 0.6.0
 
 - [pauses-and-rolls.md](changed-fault-tests/pauses-and-rolls.md)
+
+## Dates by proof
+
+- [dates-by-proof.md](changed-fault-tests/dates-by-proof.md)
