@@ -470,20 +470,26 @@ fn a_crowd_that_closes_together_is_told_in_slices_and_before_a_later_write() {
     for count in [400, 4000] {
         let mut rig = Rig::new();
         let (mut new, mut crowd) = (rig.accepted(), Vec::new());
+        // The rig's own first client must not count among the crowd.
+        rig.turn_until(|rig| rig.port.closes.len() == 1);
         while crowd.len() < count {
             crowd.extend(rig.crowd(100));
             rig.turn_until(|rig| rig.clients.sockets.len() >= crowd.len() + 2);
         }
         (crowd.iter()).for_each(|it| it.shutdown(Shutdown::Write).unwrap());
         wait_until(|| (crowd.iter()).all(|it| tcp_info(it.as_raw_fd()).packets_under_way == 0));
-        let closed_at = clock::now();
+        let (closed_at, earlier_looks) = (clock::now(), rig.port.looks);
         (0..3).for_each(|_| rig.poll());
         send(&mut new, false);
         rig.clients.find_hang_ups(clock::now(), &mut rig.port);
         rig.clients.tell_of_poll(&mut rig.port);
-        assert_eq!(rig.port.looks, HANG_UPS_PER_TURN_MAX);
+        assert_eq!(rig.port.looks - earlier_looks, HANG_UPS_PER_TURN_MAX);
         assert!(rig.port.polled_at < closed_at && rig.port.told_until < closed_at);
         rig.turn_until(|rig| rig.place_of((&new, Input)).is_some());
-        assert_eq!(rig.port.closes.len(), count);
+        assert!(
+            crowd
+                .iter()
+                .all(|it| rig.port.closes.contains_key(&number_of(it)))
+        );
     }
 }
