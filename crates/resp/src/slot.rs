@@ -16,7 +16,7 @@ pub struct Slot(u16);
 pub struct NoSuchSlot(u16);
 
 /// Neighbouring slots, both ends included.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode, Serialize)]
 pub struct SlotRange {
     #[n(0)]
     pub first: Slot,

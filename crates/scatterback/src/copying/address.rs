@@ -11,13 +11,12 @@ use url::Url;
 
 const DEFAULT_PORT: u16 = 6379;
 
-/// `HOST:PORT`, or `redis[s]://[USER[:PASSWORD]@]HOST[:PORT][/0]`.
+/// `HOST:PORT`, or `redis[s]://[USER@]HOST[:PORT][/0]`.
 #[derive(Clone)]
 pub struct Address {
     pub host: Host,
     wants_tls: bool,
     user: Option<String>,
-    password: Option<Vec<u8>>,
 }
 
 impl FromStr for Address {
@@ -35,6 +34,11 @@ impl FromStr for Address {
             matches!(url.path(), "" | "/" | "/0") && url.query().or(url.fragment()).is_none(),
             "it can name only database 0, and no options"
         );
+        ensure!(
+            url.password().is_none(),
+            "it has a password, which every user of this machine could read in the list of processes. \
+            Put that in a file, and give --from-password-file"
+        );
         let host = url.host_str().context("it names no host")?;
         let host = format!("{host}:{}", url.port().unwrap_or(DEFAULT_PORT));
         let user = percent_decode_str(url.username()).decode_utf8()?;
@@ -42,7 +46,6 @@ impl FromStr for Address {
             host: host.parse().map_err(anyhow::Error::msg)?,
             wants_tls,
             user: (!user.is_empty()).then(|| user.into()),
-            password: url.password().map(|it| percent_decode_str(it).collect()),
         })
     }
 }
@@ -69,7 +72,7 @@ impl Address {
             })
         };
         let password = password_file.map(users::read_password).transpose()?;
-        let login = match (self.user.clone(), password.or(self.password.clone())) {
+        let login = match (self.user.clone(), password) {
             (Some(user), None) => bail!("the user {user} at {host} needs a password file"),
             (user, password) => password.map(|password| Login {
                 user: user.unwrap_or("default".into()),
@@ -89,26 +92,24 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_url_gives_its_host_and_its_login_or_is_refused() {
+    fn a_url_gives_its_host_and_its_user_but_no_password() {
         let read = |text: &str| {
-            let address: Address = text.parse().ok()?;
-            let login = address.options(None, None, None).ok()?.login;
-            let login = login.map(|it| format!("{} {}", it.user, it.password.escape_ascii()));
-            Some(format!("{} {}", address.host, login.unwrap_or_default()))
+            let Address { host, user, .. } = text.parse().ok()?;
+            Some(format!("{host} {}", user.unwrap_or_default()))
         };
         for (text, expected) in [
             ("127.0.0.1:7", Some("127.0.0.1:7 ")),
-            (
-                "redis://:p%40s@127.0.0.1/0",
-                Some("127.0.0.1:6379 default p@s"),
-            ),
-            ("redis://ada:x@[::1]:7/", Some("[::1]:7 ada x")),
-            ("redis://ada@127.0.0.1", None),
+            ("redis://a%40a@[::1]/0", Some("[::1]:6379 a@a")),
+            ("redis://:secret@127.0.0.1", None),
+            ("redis://ada:secret@127.0.0.1", None),
             ("redis://127.0.0.1/3", None),
-            ("rediss://127.0.0.1", None),
             ("http://127.0.0.1", None),
         ] {
             assert_eq!(read(text).as_deref(), expected, "{text}");
+        }
+        for text in ["redis://ada@127.0.0.1", "rediss://127.0.0.1"] {
+            let address: Address = text.parse().unwrap();
+            assert!(address.options(None, None, None).is_err(), "{text}");
         }
     }
 }

@@ -65,7 +65,7 @@ pub fn position_key(slot: Slot) -> String {
 pub struct Saved {
     stamp: String,
     pub keys: i64,
-    pub position: String,
+    position: String,
 }
 
 impl Saved {
@@ -84,7 +84,15 @@ impl Saved {
         matches!(reply, Reply::Bytes(_)).then(|| Saved::parse(reply).unwrap_or_default())
     }
 
-    pub fn is_by(&self, process: u64) -> bool {
+    /// After a refusal it has none.
+    pub fn into_position(self) -> String {
+        match self.stamp == REFUSED {
+            true => String::new(),
+            false => self.position,
+        }
+    }
+
+    fn is_by(&self, process: u64) -> bool {
         self.stamp.starts_with(&format!("{process:x}."))
     }
 
@@ -103,13 +111,6 @@ impl Saved {
         let reply = store.call(Command::read("GET", position_key(slot))).await;
         reply.map(Saved::parse)
     }
-}
-
-/// Takes the slot from any other process, and returns its position.
-pub async fn claim(store: &Store, slot: Slot, process: u64) -> anyhow::Result<String> {
-    let script = on_position(include_str!("claim.lua"), slot).arg(Stamp(process, 0).to_string());
-    let position = store.call(script).await?.into_bytes();
-    Ok(String::from_utf8(position.unwrap_or_default())?)
 }
 
 fn on_position(script: &str, slot: Slot) -> Command {

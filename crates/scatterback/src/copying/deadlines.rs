@@ -43,7 +43,7 @@ pub struct Held(BTreeMap<Slot, BTreeSet<(Vec<u8>, Part)>>);
 #[derive(Clone)]
 pub enum Retiming {
     Hold,
-    /// It releases all but these.
+    /// It releases all but these, and but the earlier ones of fields.
     ReleaseExcept(Range<u64>),
 }
 

@@ -17,8 +17,8 @@ pub enum Depth {
 /// A key, as one transaction has shown it.
 pub struct Dumped {
     /// As `DUMP` gives it, if the key exists.
-    payload: Option<Vec<u8>>,
-    deadline: Option<u64>,
+    pub payload: Option<Vec<u8>>,
+    pub deadline: Option<u64>,
 }
 
 impl Depth {

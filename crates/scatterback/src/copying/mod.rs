@@ -8,7 +8,7 @@
 //! | `writer` | applying each change once, in the order of its slots |
 //! | `batch` | the request that applies some changes if their slots' positions are the expected ones |
 //! | `deadlines` | keeping the copy from expiring anything by itself, and ending that |
-//! | `stage` | how far a copy is on its way to being a store of its own |
+//! | `record` | who owns the copy, and how far that is on its way to being a store of its own |
 //! | `essence` | reading keys in a form that can be compared |
 //! | `meter` | showing progress |
 
@@ -17,12 +17,12 @@ mod batch;
 pub mod deadlines;
 pub mod essence;
 mod meter;
-pub mod stage;
+pub mod record;
 mod store;
 mod writer;
 
 pub use address::Address;
 pub use deadlines::hold;
 pub use meter::Meter;
-pub use store::{Kind, Store, each_slot, is_own_key, items, own_key};
+pub use store::{Kind, Store, is_own_key, items, own_key};
 pub use writer::{Change, Writer};

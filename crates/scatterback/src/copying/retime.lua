@@ -11,7 +11,8 @@ local function retimed(at, i, part)
   if holds then return held(at) end
   if at < HOLD or at >= 2 * HOLD then return nil end
   at = at - HOLD
-  if at < past or at >= horizon then return string.format('%.0f', at) end
+  -- An expired field may be the last of a hash that the source still has, with a lifetime that would go with it.
+  if at < past and part == 'k' or at >= horizon then return string.format('%.0f', at) end
   leave(i, part)
 end
 for i = 2, #KEYS do

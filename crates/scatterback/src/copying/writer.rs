@@ -3,15 +3,17 @@
 //! A slot has one batch under way at a time, and its later changes gather in the next. Slots do not wait for
 //! each other, unless a change has keys in several.
 
-use super::batch::{self, Batch, Halt, Saved, Stamp, Step};
+use super::batch::{Batch, Halt, Saved, Stamp, Step};
 use super::deadlines::{Held, hold};
+use super::record;
 use super::store::{Store, each_slot};
 use crate::snapshots::{loader::in_place, quoted};
-use anyhow::{Context, anyhow, bail, ensure};
+use anyhow::{anyhow, bail, ensure};
 use scatterback_client::{Command, Slot};
 use scatterback_protocol::SlotRange;
 use scatterback_rdb::Value;
 use scatterback_rdb::file::KeyRecord;
+use scatterback_switchover::{Claim, Edit};
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -40,7 +42,7 @@ pub struct Change {
     pub slots: Vec<Slot>,
     /// Their deadlines must be [held](hold).
     pub commands: Vec<Command>,
-    /// Where in the source these slots then stand. Empty means that they must be copied anew.
+    /// Where in the source these slots then stand. Empty means that they are incomplete.
     pub position: String,
 }
 
@@ -50,9 +52,8 @@ pub struct Writer(Arc<Shared>);
 
 struct Shared {
     store: Store,
-    slots: SlotRange,
+    claim: Claim,
     replaces: bool,
-    process: u64,
     queue: Mutex<Queue>,
     room: Semaphore,
     under_way: Semaphore,
@@ -94,22 +95,31 @@ struct Lane {
 }
 
 impl Writer {
-    /// Unless it `replaces`, it never deletes a key that no writer has made, and begins only in empty slots.
-    pub async fn open(store: Store, slots: SlotRange, replaces: bool) -> anyhow::Result<Writer> {
-        let context = || format!("cannot keep a copy in {}", store.host);
-        let process = getrandom::u64()? >> 16;
-        let lanes = claim_all(&store, slots, replaces, process).await;
+    /// Unless it `replaces`, it never deletes a key that no writer has made. The `unused` slots were found empty.
+    pub async fn open(
+        store: Store,
+        claim: Claim,
+        replaces: bool,
+        unused: &[Slot],
+    ) -> anyhow::Result<Writer> {
+        let positions = record::claim_slots(&store, claim, &stamp_start(claim)).await?;
+        let mut lanes = vec![Lane::default(); SlotRange::ALL.count()];
+        for (slot, position) in claim.slots.iter().zip(positions) {
+            let lane = &mut lanes[slot.index()];
+            let is_empty = position.is_none() && unused.binary_search(&slot).is_ok();
+            (lane.known_keys, lane.position) =
+                (is_empty.then(Vec::new), position.unwrap_or_default());
+        }
         let queue = Queue {
             batches: VecDeque::new(),
             last_number: 0,
             held: None,
-            lanes: lanes.with_context(context)?,
+            lanes,
         };
         Ok(Writer(Arc::new(Shared {
             store,
-            slots,
+            claim,
             replaces,
-            process,
             queue: queue.into(),
             room: Semaphore::new(QUEUED_BYTES_MAX),
             next_turn: Instant::now().into(),
@@ -123,12 +133,23 @@ impl Writer {
     }
 
     pub fn slots(&self) -> SlotRange {
-        self.0.slots
+        self.0.claim.slots
+    }
+
+    pub fn claim(&self) -> Claim {
+        self.0.claim
+    }
+
+    /// The error may be a denial.
+    pub async fn edit(&self, edit: Edit<'_>) -> anyhow::Result<()> {
+        record::edit(self.store(), self.claim(), edit)
+            .await
+            .map(drop)
     }
 
     /// How the position of each slot begins for as long as it is this writer's.
     pub fn stamp_start(&self) -> String {
-        format!("{:x}.", self.0.process)
+        stamp_start(self.0.claim)
     }
 
     /// What has been given a held deadline since the last call. The changes may not be saved yet. From now on, no
@@ -152,20 +173,22 @@ impl Writer {
         }
     }
 
-    /// These slots must then be copied anew.
-    pub async fn forget_positions(&self, slots: &[Slot]) -> anyhow::Result<()> {
-        for &slot in slots {
-            self.write_to(slot, Vec::new(), "").await?;
-        }
-        self.flush().await
+    /// For each slot that a writer has claimed. This claims none.
+    pub async fn positions(store: &Store, slots: SlotRange) -> anyhow::Result<Vec<(Slot, String)>> {
+        let read = |slot| async move {
+            Ok((Saved::read(store, slot).await?).map(|it| (slot, it.into_position())))
+        };
+        let found = each_slot(slots.iter().collect(), read).await?;
+        let mut found = Vec::from_iter(found.into_iter().flatten());
+        found.sort();
+        Ok(found)
     }
 
-    /// Those of these slots that no writer has claimed. It fails unless they are empty.
+    /// Those of these slots that no writer has claimed, sorted. It fails unless they are empty.
     pub async fn unused_slots(store: &Store, slots: SlotRange) -> anyhow::Result<Vec<Slot>> {
-        let read =
-            |slot| async move { Ok(Saved::read(store, slot).await?.is_none().then_some(slot)) };
-        let unused = each_slot(slots.iter().collect(), read).await?;
-        let unused = Vec::from_iter(unused.into_iter().flatten());
+        let used = Writer::positions(store, slots).await?;
+        let is_unused = |slot: &Slot| used.binary_search_by_key(slot, |it| it.0).is_err();
+        let unused = Vec::from_iter(slots.iter().filter(is_unused));
         if unused.is_empty() {
             return Ok(unused);
         }
@@ -176,19 +199,11 @@ impl Writer {
                     "it has keys already, such as {}. With --replace, all keys of slots {slots} are deleted first",
                     quoted(key)
                 ),
-                None => Ok(slot),
+                None => Ok(()),
             }
         };
-        each_slot(unused, check).await
-    }
-
-    /// Fails if the slot has been taken over or finished. This comes before a write that no batch can carry.
-    pub async fn ensure_ours(&self, slot: Slot) -> anyhow::Result<()> {
-        let saved = Saved::read(&self.0.store, slot).await?.unwrap_or_default();
-        match saved.is_by(self.0.process) {
-            true => Ok(()),
-            false => saved.ensure_stamp(Stamp(self.0.process, 0), slot),
-        }
+        each_slot(unused.clone(), check).await?;
+        Ok(unused)
     }
 
     /// That of the slot's last change, which may not be saved yet.
@@ -345,7 +360,7 @@ impl Writer {
         let State::Waiting(mut batch) = state else {
             unreachable!("each batch is started once")
         };
-        let stamp = Stamp(shared.process, number);
+        let stamp = Stamp(shared.claim.name, number);
         let applied = match batch.halt.take() {
             Some(halted) => {
                 drop(turn);
@@ -502,21 +517,6 @@ impl Queue {
     }
 }
 
-async fn claim_all(
-    store: &Store,
-    slots: SlotRange,
-    replaces: bool,
-    process: u64,
-) -> anyhow::Result<Vec<Lane>> {
-    let mut lanes = vec![Lane::default(); SlotRange::ALL.count()];
-    if !replaces {
-        for slot in Writer::unused_slots(store, slots).await? {
-            lanes[slot.index()].known_keys = Some(Vec::new());
-        }
-    }
-    let claim = |slot| async move { Ok((slot, batch::claim(store, slot, process).await?)) };
-    for (slot, position) in each_slot(slots.iter().collect(), claim).await? {
-        lanes[slot.index()].position = position;
-    }
-    Ok(lanes)
+fn stamp_start(claim: Claim) -> String {
+    format!("{:x}.", claim.name)
 }

@@ -3,22 +3,22 @@
 //! A transaction at the source reads some keys and the offset of its stream. Their slot's changes then halt at that
 //! offset while the copy is read, so even a key that never rests must be the same.
 
+use super::doubts::{self, Doubt};
 use super::libraries;
 use super::masters::Masters;
-use super::replica::{History, TICK};
+use super::replica::TICK;
 use super::requests::Counts;
 use crate::copying::Store;
 use crate::copying::essence::{Depth, Dumped};
 use crate::snapshots::loader::is_too_much;
 use crate::snapshots::quoted;
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail};
 use futures_util::future::try_join;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use scatterback_client::{Command, Error, Reply, Slot};
+use scatterback_client::{Error, Reply, Slot};
 use std::cell::RefCell;
-use std::sync::atomic::Ordering::SeqCst;
 use tokio::sync::Semaphore;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 /// A request is for as many keys as would have filled this, going by the last ones.
 const STEP_BYTES: usize = 64 << 10;
@@ -48,9 +48,11 @@ struct Found {
     counts: Counts,
     differing: u64,
     shown: Vec<String>,
+    /// How many of those are only in the cluster, and may be someone else's.
+    spared: u64,
 }
 
-/// The deadlines of the copy must all be held. The error names keys that differ.
+/// The deadlines of the copy must all be held. The error names keys that differ, which have then been copied anew.
 pub async fn compare(masters: &Masters<'_>) -> anyhow::Result<Counts> {
     let (source, target) = (&masters.follower.source, masters.writer.store());
     masters.drain().await?;
@@ -79,15 +81,25 @@ pub async fn compare(masters: &Masters<'_>) -> anyhow::Result<Counts> {
         counts,
         differing,
         shown,
+        spared,
     } = comparison.found.into_inner();
-    ensure!(
-        differing == 0,
-        "{differing} of {} keys differ between {} and {}, such as {}",
-        counts.compared,
-        source.host,
-        target.host,
-        shown.join(", ")
-    );
+    if differing > 0 {
+        doubts::settle(masters).await?;
+        let remedy = match spared {
+            0 => "They have been copied anew, so run the same command again".into(),
+            _ => format!(
+                "{spared} of them are only in the cluster, so delete them there, or follow with --replace. \
+                Any others have been copied anew"
+            ),
+        };
+        bail!(
+            "{differing} of {} keys differ between {} and {}, such as {}. {remedy}",
+            counts.compared,
+            source.host,
+            target.host,
+            shown.join(", ")
+        );
+    }
     libraries::compare(masters).await?;
     Ok(counts)
 }
@@ -98,8 +110,8 @@ impl Comparison<'_, '_> {
         while !keys.is_empty() {
             let (some, rest) = keys.split_at(count.min(keys.len()));
             match self.read_both(slot, some, depth).await {
-                Ok(Some([originals, copies])) => {
-                    self.judge(some, &originals, &copies).await?;
+                Ok(Some(([originals, copies], doubtful))) => {
+                    self.judge(some, &originals, &copies, &doubtful).await?;
                     self.found.borrow_mut().counts.outlined += u64::from(depth == Depth::Outline);
                     let bytes: usize = originals.iter().map(Dumped::bytes).sum();
                     count = (some.len() * STEP_BYTES / bytes.max(1)).clamp(1, STEP_KEYS_MAX);
@@ -123,48 +135,32 @@ impl Comparison<'_, '_> {
         Ok(())
     }
 
-    /// None if the slot's master has changed or does not answer.
+    /// Also returns the keys that were about to be copied anew. None if the slot's master has changed or does not answer.
     async fn read_both(
         &self,
         slot: Slot,
         keys: &[Vec<u8>],
         depth: Depth,
-    ) -> anyhow::Result<Option<[Vec<Dumped>; 2]>> {
+    ) -> anyhow::Result<Option<([Vec<Dumped>; 2], Vec<Vec<u8>>)>> {
         let Masters {
             follower, writer, ..
         } = *self.masters;
         let Some(session) = self.masters.session_of(slot) else {
             return Ok(None);
         };
-        let mut commands = Vec::from_iter(keys.iter().flat_map(|it| depth.commands(it)));
-        commands.push(
-            Command::keyless("INFO")
-                .arg("replication")
-                .routed_by(&keys[0]),
-        );
+        let commands = Vec::from_iter(keys.iter().flat_map(|it| depth.commands(it)));
         let turn = self.at_source.acquire().await?;
-        let stop = session.marks.stop_at(session.master.received.load(SeqCst));
-        let asked = timeout(100 * TICK, follower.source.client.transaction(&commands)).await;
-        let mut originals = match asked {
-            Ok(Ok(replies)) => replies,
-            Ok(Err(error @ Error::Server(_))) => {
-                return Err(error).context(unreadable(&follower.source, &keys[0]));
-            }
-            _ => return Ok(None),
-        };
-        commands.pop();
-        let info = originals
-            .pop()
-            .and_then(Reply::into_bytes)
-            .unwrap_or_default();
-        let history = History::parse(&String::from_utf8_lossy(&info));
-        let Some(history) = history.filter(|it| session.history.get() == Some(&it.id)) else {
+        let read = session.read(&keys[0], commands.clone()).await;
+        let Some((originals, offset, stop)) =
+            read.with_context(|| unreadable(&follower.source, &keys[0]))?
+        else {
             return Ok(None);
         };
-        let halter = writer.clone();
-        let reached = session.marks.at(history.offset, move || halter.halt(slot));
+        let (halter, doubts) = (writer.clone(), follower.doubts.clone());
+        let halt = move || (halter.halt(slot), doubts.keys_in(slot));
+        let reached = session.marks.at(offset, halt);
         drop((stop, turn));
-        let Ok(halted) = reached.await else {
+        let Ok((halted, doubtful)) = reached.await else {
             return Ok(None);
         };
         let (_halt, target) = (halted.await?, writer.store());
@@ -178,10 +174,8 @@ impl Comparison<'_, '_> {
             };
             keys.iter().map(read).collect::<anyhow::Result<Vec<_>>>()
         };
-        Ok(Some([
-            read(&follower.source, originals)?,
-            read(target, copies)?,
-        ]))
+        let both = [read(&follower.source, originals)?, read(target, copies)?];
+        Ok(Some((both, doubtful)))
     }
 
     async fn judge(
@@ -189,6 +183,7 @@ impl Comparison<'_, '_> {
         keys: &[Vec<u8>],
         originals: &[Dumped],
         copies: &[Dumped],
+        doubtful: &[Vec<u8>],
     ) -> anyhow::Result<()> {
         for ((key, original), copy) in keys.iter().zip(originals).zip(copies) {
             let agree_at = |now_ms| {
@@ -196,11 +191,18 @@ impl Comparison<'_, '_> {
                     .with_context(|| format!("cannot compare {}", quoted(key)))
             };
             // The copy keeps what has expired until the source gets round to deleting it.
-            let source = &self.masters.follower.source;
-            let differs = !agree_at(0)? && !agree_at(source.time_ms_at(key).await?)?;
+            let follower = self.masters.follower;
+            let differs = !doubtful.contains(key)
+                && !agree_at(0)?
+                && !agree_at(follower.source.time_ms_at(key).await?)?;
             let mut found = self.found.borrow_mut();
             found.counts.compared += 1;
             found.differing += u64::from(differs);
+            if differs && original.payload.is_none() && !follower.replaces {
+                found.spared += 1;
+            } else if differs {
+                follower.doubts.add(key, Doubt::Key);
+            }
             if differs && found.shown.len() < KEYS_SHOWN_MAX {
                 found.shown.push(quoted(key));
             }

@@ -3,6 +3,7 @@
 //! Most are passed on as they are. Deadlines are held, options that only a client's request needed are dropped,
 //! and a command with very many arguments becomes several.
 
+use super::doubts::Choice;
 use crate::copying::{Writer, hold, is_own_key};
 use crate::snapshots::limits::Sizes;
 use crate::snapshots::quoted;
@@ -34,6 +35,7 @@ pub struct Write {
     pub slots: Vec<Slot>,
     /// It is a `SORT` that reads keys which it does not name.
     pub strays: bool,
+    pub choice: Option<Choice>,
 }
 
 pub enum LibraryChange {
@@ -84,14 +86,15 @@ fn interpret(words: Args, database: u64, sizes: Sizes) -> anyhow::Result<Effect>
         }
         ("move" | "swapdb", _) => bail!("Scatterback has only database 0"),
         (name, _) => {
-            let writes = rewrite(name, words, sizes)?.into_iter().map(Write::of);
+            let (commands, choice) = (rewrite(name, words, sizes)?, Choice::of(name, words));
+            let writes = commands.into_iter().map(|it| Write::of(it, choice));
             Effect::Writes(writes.collect::<Result<_, _>>()?)
         }
     })
 }
 
 impl Write {
-    fn of(command: Command) -> anyhow::Result<Write> {
+    fn of(command: Command, choice: Option<Choice>) -> anyhow::Result<Write> {
         let words = Vec::from_iter(command.each_word());
         let known =
             scatterback_spec::Command::named(words[0]).context("Scatterback lacks this command")?;
@@ -114,6 +117,7 @@ impl Write {
             command,
             slots,
             strays,
+            choice,
         })
     }
 }

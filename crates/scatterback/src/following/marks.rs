@@ -51,6 +51,10 @@ impl Marks {
         true
     }
 
+    pub fn is_closed(&self) -> bool {
+        self.is_closed.get()
+    }
+
     pub fn close(&self) {
         self.is_closed.set(true);
         self.ahead.borrow_mut().clear();

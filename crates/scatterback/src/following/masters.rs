@@ -1,16 +1,16 @@
 //! Keeps a session running for each master of the source, as those fail and slots move between them.
 
 use super::Follower;
+use super::nodes::Nodes;
 use super::replica::{Master, NoReplication, Passing, TICK};
 use super::session::Session;
 use crate::copying::Writer;
-use crate::snapshots::take::slot_range;
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use futures_util::future::try_join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use scatterback_client::Slot;
-use scatterback_protocol::SlotRange;
+use scatterback_switchover::proof::Objection;
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
@@ -65,7 +65,8 @@ impl<'f> Masters<'f> {
     pub fn session_of(&self, slot: Slot) -> Option<Rc<Session<'f>>> {
         let has_it =
             |it: &&Rc<Session>| it.history.get().is_some() && it.slots.binary_search(&slot).is_ok();
-        self.sessions.borrow().iter().find(has_it).cloned()
+        let session = self.sessions.borrow().iter().find(has_it).cloned();
+        session.filter(|it| !it.departures.has_left_behind(slot))
     }
 
     pub async fn follow(&self) -> anyhow::Result<Infallible> {
@@ -118,6 +119,7 @@ impl<'f> Masters<'f> {
                 master: Master::new(addr, self.follower.options.clone()),
                 slots: slots.clone(),
                 history: Default::default(),
+                departures: Default::default(),
                 is_outdated: false.into(),
             })
         };
@@ -146,7 +148,7 @@ impl<'f> Masters<'f> {
     }
 
     /// The sessions, if they follow the streams of all the present masters.
-    fn settled(&self) -> Option<Vec<Rc<Session<'f>>>> {
+    pub fn settled(&self) -> Option<Vec<Rc<Session<'f>>>> {
         let (sessions, shares) = (self.sessions.borrow(), self.follower.shares());
         let follows = |it: &Rc<Session>| {
             it.history.get().is_some() && shares.get(&it.master.addr) == Some(&it.slots)
@@ -185,6 +187,14 @@ impl<'f> Masters<'f> {
         }
         let close_since = self.close_since.take();
         match &notes[..] {
+            [] if self
+                .sessions
+                .borrow()
+                .iter()
+                .any(|it| !it.departures.has_all()) =>
+            {
+                "waiting for a slot that is migrating at the source".into()
+            }
             [] if self.settled().is_some() => {
                 if !self.follower.has_followed.replace(true) {
                     self.follower
@@ -241,29 +251,21 @@ impl<'f> Masters<'f> {
     /// Returns once the writer has all that this master has done. False if the session is no longer the right one.
     async fn reach_end(&self, session: &Session<'f>) -> anyhow::Result<bool> {
         let (mut link, history) = session.master.clone().connect().await?;
+        self.follower.meet(&history);
         if !self.follower.is_lone() {
             // Our map may be older.
-            let nodes = link.ask(&["CLUSTER", "NODES"]).await?;
-            let own = nodes
-                .lines()
-                .find(|it| it.contains("myself"))
-                .unwrap_or_default();
+            let nodes = Nodes::read(&mut link).await?;
             // The keys that have gone ahead are at a master that does not have their slot yet.
             ensure!(
-                !own.contains("->-"),
-                "{} is migrating a slot. Run the same command when that has ended",
-                session.master.addr
+                nodes.myself.migrating.is_empty(),
+                "{} {}",
+                session.master.addr,
+                Objection::Migrating
             );
-            let ranges = own.split(' ').skip(8).filter_map(|it| slot_range(it).ok());
-            let slots = ranges.flat_map(SlotRange::iter);
-            if !slots
-                .filter(|&it| self.follower.slots.contains(it))
-                .eq(session.slots.iter().copied())
-            {
+            if nodes.myself.slots_within(self.follower.slots) != session.slots {
                 return Ok(false);
             }
         }
-        Ok(session.history.get() == Some(&history.id)
-            && session.marks.at(history.offset, || ()).await.is_ok())
+        Ok(session.reaches(&history.id, history.offset).await)
     }
 }

@@ -3,21 +3,25 @@
 //!
 //! | file | concept |
 //! |---|---|
+//! | `process` | the driver of the steps that [`scatterback_switchover`] decides on |
 //! | `masters` | a session for each master of the source |
 //! | `session` | going on from the slots' positions, or copying them anew |
+//! | `nodes` | what a cluster's master says of its slots |
 //! | `position` | where a slot stands in its master's stream |
 //! | `replica`, `spool` | receiving snapshots and streams |
 //! | `survey` | checking a snapshot |
 //! | `stream`, `effects` | from a stream's commands to changes |
+//! | `doubts` | copying keys anew that may differ |
 //! | `marks` | places in a stream at which something is to happen |
 //! | `requests` | how `--compare` and `--switch` reach the processes that follow |
 //! | `switch`, `duties` | the two sides of those requests |
 //! | `compare` | checking the copy while the source is written |
-//! | `fence` | stopping the source's writes |
+//! | `stopping`, `fence` | stopping the source's writes |
 //! | `libraries` | functions |
 //! | `dry_run` | `--dry-run` |
 
 mod compare;
+mod doubts;
 mod dry_run;
 mod duties;
 mod effects;
@@ -25,28 +29,33 @@ mod fence;
 mod libraries;
 mod marks;
 mod masters;
+mod nodes;
 mod position;
+mod process;
 mod replica;
 mod requests;
 mod session;
 mod spool;
+mod stopping;
 mod stream;
 mod survey;
 mod switch;
 
-use crate::copying::stage::{self, Stage};
-use crate::copying::{Address, Kind, Meter, Store, Writer};
+use crate::copying::{Address, Kind, Meter, Store, record};
 use crate::snapshots::ClusterFlags;
 use crate::snapshots::limits::{Limits, Sizes};
 use crate::snapshots::take::slot_range;
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use clap::Args;
-use duties::{Duties, End};
-use masters::{Masters, Shares};
-use replica::{Master, Snapshot};
-use scatterback_client::{Command, Host, Options};
+use doubts::Doubts;
+use futures_util::future::join_all;
+use masters::Shares;
+use replica::{History, Link, Master, Passing, Snapshot};
+use scatterback_client::{Host, Options};
 use scatterback_protocol::SlotRange;
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use tokio::runtime::{Builder, Handle};
@@ -91,6 +100,9 @@ pub struct Flags {
     /// Make the copy ready for use as it is, because the source is gone
     #[arg(long, group = "task")]
     promote: bool,
+    /// Let --promote go on although some slots lack keys, as during a first copy
+    #[arg(long, requires = "promote")]
+    accept_incomplete: bool,
 }
 
 /// What all sessions share.
@@ -109,6 +121,10 @@ struct Follower {
     writes: Cell<u64>,
     /// At some time, this process has had all slots up to date.
     has_followed: Cell<bool>,
+    doubts: Doubts,
+    /// All that a lone source has been seen to have. One that is made a master is no longer listed there.
+    replicas: RefCell<BTreeSet<SocketAddr>>,
+    changing_libraries: tokio::sync::Mutex<()>,
 }
 
 pub fn run(flags: &Flags) -> anyhow::Result<()> {
@@ -146,75 +162,22 @@ async fn follow(flags: &Flags, receivers: Handle) -> anyhow::Result<()> {
     } else if flags.switch {
         return switch::switch(&target, slots).await;
     }
-    match stage::read(&target, slots).await? {
-        Some(_) if flags.dry_run => bail!("a switch has not ended; run `scatterback follow`"),
-        Some(Stage::Done) => {}
-        _ if flags.promote => promote(&target, slots).await?,
-        Some(Stage::Promoting) => bail!("a --promote was interrupted; run it again"),
-        stage => {
-            let limits = Limits::of_each_node(&target.client).await?;
-            let follower = Follower::connect(flags, limits[0].sizes, receivers).await?;
-            if stage.is_none() {
-                duties::ensure_not_switched_from(&follower).await?;
-            }
-            if flags.dry_run {
-                return dry_run::run(&follower, Some(&target), &limits).await;
-            }
-            while !follow_until_switch(&follower, &target).await? {}
-        }
-    }
-    target
-        .call(Command::write("DEL", libraries::own_names()))
-        .await?;
-    stage::clean_up(&target, slots).await?;
-    println!("The copy is finished: its keys expire again, and the cluster is ready for use.");
-    Ok(())
-}
-
-/// Returns false if a switch has failed halfway. The next call undoes that, as a new process would.
-async fn follow_until_switch(follower: &Follower, target: &Store) -> anyhow::Result<bool> {
-    let writer = Writer::open(target.clone(), follower.slots, follower.replaces).await?;
-    if duties::undo_switch(follower, &writer).await? {
-        return Ok(true);
-    }
-    let masters = Masters::new(follower, &writer);
-    let end = tokio::select! {
-        Err(error) = masters.follow() => Err(error),
-        end = Duties::serve(&masters) => end,
-    };
-    match end {
-        Ok(End::Stopped { request, until_ms }) => {
-            duties::await_verdict(follower, &writer, request, until_ms).await
-        }
-        Ok(End::GivenUp(why)) => {
-            tracing::warn!("the switch is given up: {why}");
-            Ok(false)
-        }
-        Err(error) => {
-            // The source must not be left refusing its writes.
-            drop(duties::undo_switch(follower, &writer).await);
-            Err(error)
-        }
-    }
-}
-
-async fn promote(target: &Store, slots: SlotRange) -> anyhow::Result<()> {
-    // It deletes nothing, so no other keys stand in its way.
-    let writer = Writer::open(target.clone(), slots, true).await?;
-    let lacking = slots
-        .iter()
-        .filter(|&it| writer.position(it).is_empty())
-        .count();
-    if lacking > 0 {
-        tracing::warn!(
-            "{lacking} slots were not following the source, and may lack keys or parts of them"
+    if flags.dry_run {
+        let stage = record::read(&target).await?.stage(slots)?;
+        ensure!(
+            stage.is_none(),
+            "a switch has not ended; run `scatterback follow`"
         );
+        let limits = Limits::of_each_node(&target.client).await?;
+        let follower = Follower::connect(flags, limits[0].sizes, receivers).await?;
+        follower.ensure_not_switched_from(&target).await?;
+        return dry_run::run(&follower, Some(&target), &limits).await;
     }
-    duties::promote(&writer).await
+    process::run(flags, &target, receivers).await
 }
 
-/// Names what the client would only wait for. Returns what it would mean if that still found no map.
-async fn probe(host: Host, options: &Options) -> anyhow::Result<&'static str> {
+/// Names what the client would only wait for. Returns what it would mean if that still found no map, and whether it is Valkey.
+async fn probe(host: Host, options: &Options) -> anyhow::Result<(&'static str, bool)> {
     let addrs = spawn_blocking(move || scatterback_names::first_addresses(&[host])).await?;
     let mut answer = Err(anyhow::anyhow!("it has no address"));
     for addr in addrs {
@@ -241,12 +204,13 @@ async fn probe(host: Host, options: &Options) -> anyhow::Result<&'static str> {
         !info.contains("_mode:sentinel"),
         "it is a Sentinel. Give the address of its master"
     );
-    match link.ask(&["CLUSTER", "SLOTS"]).await {
+    let hint = match link.ask(&["CLUSTER", "SLOTS"]).await {
         Err(error) if format!("{error:#}").contains("cluster support disabled") => Ok("the source does not answer"),
         answer => answer.map(|_| {
             "the source shows no map of its slots with IP addresses, which needs cluster-preferred-endpoint-type ip"
         }),
-    }
+    };
+    Ok((hint?, info.contains("valkey_version")))
 }
 
 impl Follower {
@@ -263,7 +227,7 @@ impl Follower {
                 .zip(flags.from_key_file.as_deref()),
         )?;
         let hint = probe(from.host, &options).await;
-        let hint = hint.with_context(|| format!("cannot follow {}", from.host))?;
+        let (hint, is_valkey) = hint.with_context(|| format!("cannot follow {}", from.host))?;
         let source = Store::connect(&[from.host], options.clone())
             .await
             .context(hint)?;
@@ -279,7 +243,28 @@ impl Follower {
             commands: Cell::new(0),
             writes: Cell::new(0),
             has_followed: Cell::new(false),
+            doubts: Doubts::new(is_valkey),
+            replicas: RefCell::default(),
+            changing_libraries: Default::default(),
         })
+    }
+
+    async fn dial(&self, server: SocketAddr) -> anyhow::Result<Link> {
+        let link = Master::new(server, self.options.clone()).dial().await;
+        link.with_context(|| format!("cannot reach {server}"))
+    }
+
+    /// For what a master has said of itself.
+    fn meet(&self, history: &History) {
+        self.replicas.borrow_mut().extend(&history.replicas);
+    }
+
+    /// A master that does not answer now is asked before anything is copied from it.
+    async fn ensure_not_switched_from(&self, target: &Store) -> anyhow::Result<()> {
+        let check = |it| fence::ensure_not_switched_from(self, target, it);
+        let checks = join_all(self.shares().into_keys().map(check)).await;
+        let mut errors = checks.into_iter().filter_map(Result::err);
+        errors.find(|it| !it.is::<Passing>()).map_or(Ok(()), Err)
     }
 
     fn is_lone(&self) -> bool {

@@ -3,6 +3,9 @@
 use super::replica::History;
 use std::collections::BTreeMap;
 
+/// In place of a position: the slot has what the source had at some time, but no stream goes on from there.
+pub const LEFT_BEHIND: &str = "behind";
+
 /// A place between two changes of a stream.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Point {
@@ -71,7 +74,7 @@ impl Position<'_> {
     }
 
     /// Up to which offset its stream is also that of this history.
-    pub fn shared_with(&self, history: &History) -> Option<u64> {
+    fn shared_with(&self, history: &History) -> Option<u64> {
         match &history.parent {
             _ if self.history == history.id => Some(history.offset),
             Some((id, offset)) if self.history == id => Some(*offset),
@@ -111,6 +114,7 @@ mod tests {
             offset: 90,
             parent: Some(("old".into(), 50)),
             kept_from: 20,
+            ..History::default()
         };
         let (texts, expected): (Vec<_>, Vec<_>) = [
             ("new 0 1 10 0 0 10 0 0", Some(60)),

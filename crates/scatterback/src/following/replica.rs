@@ -5,6 +5,7 @@ use anyhow::{Context, anyhow, bail};
 use bytes::{Buf, BytesMut};
 use scatterback_client::routing::{Home, Stream, dial, is_denial};
 use scatterback_client::{Command, Options};
+use scatterback_resp::frames::{self, Scanner};
 use std::fs::File;
 use std::io::Write;
 use std::net::SocketAddr;
@@ -34,6 +35,8 @@ pub struct Master {
     pub received: AtomicU64,
     pub saved: AtomicU64,
     pub has_ended: AtomicBool,
+    /// It is waiting for its replicas to confirm all, so that it can exit.
+    pub is_shutting_down: AtomicBool,
     /// What is being done, unless that is following its stream.
     activity: Mutex<Option<String>>,
 }
@@ -46,6 +49,8 @@ pub struct Link {
     patience: Duration,
     /// The master has taken our version, as Valkey does.
     has_version: bool,
+    /// How many [calls](Link::call) have been sent whose replies have not been read.
+    unanswered: usize,
 }
 
 /// What `INFO replication` says. An offset counts the bytes of the stream so far.
@@ -57,6 +62,10 @@ pub struct History {
     pub parent: Option<(String, u64)>,
     /// The earliest offset from which the stream can be had.
     pub kept_from: u64,
+    pub is_master: bool,
+    pub is_failing_over: bool,
+    /// Those that have a port, as we do not.
+    pub replicas: Vec<SocketAddr>,
 }
 
 /// All of a master's data at one offset.
@@ -83,6 +92,7 @@ impl Master {
             received: AtomicU64::new(0),
             saved: AtomicU64::new(0),
             has_ended: AtomicBool::new(false),
+            is_shutting_down: AtomicBool::new(false),
             activity: Mutex::new(Some("connecting".into())),
         })
     }
@@ -122,16 +132,14 @@ impl Master {
             heard: Instant::now(),
             patience: HANDSHAKE_MAX,
             has_version: false,
+            unanswered: 0,
         })
     }
 }
 
 impl History {
     pub fn parse(info: &str) -> Option<History> {
-        let field = |name| {
-            info.lines()
-                .find_map(|it| it.strip_prefix(name)?.strip_prefix(':'))
-        };
+        let field = |name| field(info, name);
         let number = |name| field(name)?.parse::<u64>().ok();
         // These two name the first byte after an offset.
         let before = |name| number(name)?.checked_sub(1);
@@ -142,12 +150,74 @@ impl History {
                 .map(String::from)
                 .zip(before("second_repl_offset")),
             kept_from: before("repl_backlog_first_byte_offset").unwrap_or(u64::MAX),
+            is_master: field("role") == Some("master"),
+            is_failing_over: field("master_failover_state").is_some_and(|it| it != "no-failover"),
+            replicas: info.lines().filter_map(replica).collect(),
         })
     }
 }
 
+/// Of a reply to `INFO`.
+pub fn field<'i>(info: &'i str, name: &str) -> Option<&'i str> {
+    (info.lines()).find_map(|it| it.strip_prefix(name)?.strip_prefix(':'))
+}
+
+fn replica(line: &str) -> Option<SocketAddr> {
+    let (ip, rest) = line.split_once(":ip=")?.1.split_once(",port=")?;
+    let port = rest.split(',').next()?.parse().ok().filter(|&it| it != 0)?;
+    Some(SocketAddr::new(ip.parse().ok()?, port))
+}
+
+fn refusal(why: &str) -> anyhow::Error {
+    let lasting = ["NOPERM", "NOAUTH", "ERR unknown"];
+    match lasting.iter().any(|it| why.starts_with(it)) {
+        true => anyhow!("{why}"),
+        false => passing(why),
+    }
+}
+
+fn flatten(frame: &[u8], texts: &mut Vec<String>) {
+    match frames::items(frame) {
+        Some(items) => items.for_each(|it| flatten(it, texts)),
+        None => {
+            let text = frames::string(frame).unwrap_or(frame[1..].trim_ascii());
+            texts.push(String::from_utf8_lossy(text).into());
+        }
+    }
+}
+
 impl Link {
-    /// For a command that is answered with a text.
+    /// Returns all the strings and numbers of the reply. If a call is given up, the next one still runs after it.
+    pub async fn call(&mut self, words: &[&str]) -> anyhow::Result<Vec<String>> {
+        let (addr, mut texts) = (self.master.addr, Vec::new());
+        let reply = async {
+            (self.unanswered, self.heard) = (self.unanswered + 1, Instant::now());
+            self.send(words).await?;
+            loop {
+                let scanned = Scanner::default().scan(&self.input, 1);
+                let Some(length) = scanned.map_err(|_| passing("its reply is not RESP"))? else {
+                    self.fill().await?;
+                    continue;
+                };
+                let frame = self.input.split_to(length);
+                self.unanswered -= 1;
+                if self.unanswered == 0 {
+                    flatten(&frame, &mut texts);
+                    return match frame[0] {
+                        b'-' => Err(refusal(&texts[0])),
+                        _ => Ok(texts),
+                    };
+                }
+            }
+        };
+        (reply.await).with_context(|| format!("{} fails at {addr}", words.join(" ")))
+    }
+
+    pub async fn text(&mut self, words: &[&str]) -> anyhow::Result<String> {
+        Ok(self.call(words).await?.pop().unwrap_or_default())
+    }
+
+    /// For a command that is answered with a text, which a snapshot or a stream may follow.
     pub async fn ask(&mut self, words: &[&str]) -> anyhow::Result<String> {
         self.send(words).await?;
         let line = self.line().await.with_context(|| words[0].to_string())?;
@@ -260,7 +330,9 @@ impl Link {
             &[]
         };
         loop {
-            let saved = self.master.saved.load(SeqCst).to_string();
+            // `FAILOVER` picks a replica that has confirmed the last byte. `WAIT` adds bytes after those that it is for.
+            let withheld = u64::from(!self.master.is_shutting_down.load(SeqCst));
+            let saved = (self.master.saved.load(SeqCst).saturating_sub(withheld)).to_string();
             self.send(&[&["REPLCONF"], version, &["ACK", &saved]].concat())
                 .await?;
             let until = Instant::now() + TICK;
@@ -296,14 +368,8 @@ impl Link {
             };
             let line =
                 String::from_utf8_lossy(self.input.split_to(end + 1).trim_ascii()).into_owned();
-            let lasts = |why: &str| {
-                ["NOPERM", "NOAUTH", "ERR unknown"]
-                    .iter()
-                    .any(|it| why.starts_with(it))
-            };
             match line.strip_prefix('-') {
-                Some(why) if lasts(why) => return Err(anyhow!("{why}")),
-                Some(why) => return Err(passing(why)),
+                Some(why) => return Err(refusal(why)),
                 None if line.is_empty() => {}
                 None => return Ok(line),
             }

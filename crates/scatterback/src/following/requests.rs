@@ -227,8 +227,8 @@ impl<'t> Asker<'t> {
     }
 
     /// A name for what this asker does once.
-    pub fn name(&self) -> String {
-        self.last.author.to_string()
+    pub fn name(&self) -> u64 {
+        self.last.author
     }
 
     async fn publish(&self) -> anyhow::Result<()> {

@@ -13,8 +13,9 @@ use scatterback_protocol::SlotRange;
 use scatterback_resp::frames::Scanner;
 use scatterback_resp::words::{Args, Keyword};
 use std::collections::BTreeSet;
+use std::ops::ControlFlow;
 use std::sync::atomic::Ordering::SeqCst;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 /// A larger transaction is applied in parts. Positions count those, so other limits need another form of position.
 const PART_BYTES: usize = 4 << 20;
@@ -36,17 +37,21 @@ pub struct Applier<'s> {
 }
 
 impl<'s> Applier<'s> {
-    /// `points` are those of the session's slots.
+    /// The stream begins at `start`. `points` are those of the session's slots, and none is before that.
     pub async fn begin(
         session: &'s Session<'s>,
         history: &'s str,
-        points: impl Iterator<Item = Point>,
+        start: Point,
+        points: Vec<Option<Point>>,
     ) -> anyhow::Result<Applier<'s>> {
-        let mut by_slot = vec![None; SlotRange::ALL.count()];
-        (session.slots.iter().zip(points))
-            .for_each(|(slot, point)| by_slot[slot.index()] = Some(point));
-        let first = by_slot.iter().flatten().min().expect("a session has slots");
-        let start = Point { parts: 0, ..*first };
+        let (mut by_slot, start) = (
+            vec![None; SlotRange::ALL.count()],
+            Point { parts: 0, ..start },
+        );
+        for (slot, point) in session.slots.iter().zip(points) {
+            assert!(point.is_none_or(|it| it.offset >= start.offset));
+            by_slot[slot.index()] = point;
+        }
         let applier = Applier {
             session,
             position: Position {
@@ -85,7 +90,7 @@ impl<'s> Applier<'s> {
         let mark = |point| (point, Instant::now(), Box::pin(writer.flush()));
         let mut marked = mark(self.position.own);
         loop {
-            let must_end = master.has_ended.load(SeqCst) || self.session.is_outdated.get();
+            let must_end = self.session.must_end();
             let (has_more, mut used) = (master.spool.take(&mut input)?, 0);
             while let Some(length) =
                 (scanner.scan(&input[used..], 1).ok()).context("its stream is not RESP")?
@@ -94,15 +99,16 @@ impl<'s> Applier<'s> {
                 while !marks.pass_until(self.offset) {
                     marks.news.notified().await;
                 }
-                self.apply(&effects::words(&input[used..used + length])?)
-                    .await?;
+                let words = effects::words(&input[used..used + length])?;
+                if self.apply(&words).await?.is_break() {
+                    return self.end().await;
+                }
                 used += length;
             }
             input.drain(..used);
             marks.pass_until(self.offset + 1);
             if must_end && !has_more {
-                writer.flush().await?;
-                return self.raise_floor(self.position.own).await;
+                return self.end().await;
             }
             if marked.1.elapsed() >= TICK && (&mut marked.2).now_or_never().transpose()?.is_some() {
                 self.raise_floor(marked.0).await?;
@@ -119,7 +125,13 @@ impl<'s> Applier<'s> {
         }
     }
 
-    async fn apply(&mut self, words: Args<'_>) -> anyhow::Result<()> {
+    async fn end(&mut self) -> anyhow::Result<()> {
+        self.session.writer.flush().await?;
+        self.raise_floor(self.position.own).await
+    }
+
+    /// It breaks if the session must end before this command.
+    async fn apply(&mut self, words: Args<'_>) -> anyhow::Result<ControlFlow<()>> {
         let Session {
             follower, writer, ..
         } = self.session;
@@ -127,7 +139,13 @@ impl<'s> Applier<'s> {
             Ok(effect) => effect,
             Err(why) => return self.refuse(why).await,
         };
-        let may_be_expiry = matches!(Keyword::new(words[0]).as_str(), "del" | "unlink" | "hdel");
+        let name = Keyword::new(words[0]);
+        let may_be_expiry = matches!(name.as_str(), "del" | "unlink" | "hdel");
+        let deletes =
+            matches!(name.as_str(), "del" | "unlink") || matches!(effect, Effect::Clear(_));
+        if deletes && !follower.is_lone() && self.leave_behind(&effect).await?.is_break() {
+            return Ok(ControlFlow::Break(()));
+        }
         if !may_be_expiry
             && matches!(
                 effect,
@@ -143,8 +161,7 @@ impl<'s> Applier<'s> {
             Effect::Exec => self.is_in_transaction = false,
             Effect::Clear(ranges) => Box::pin(self.clear(&ranges)).await?,
             Effect::Libraries(change) => {
-                Box::pin(self.session.writer.ensure_ours(follower.slots.first)).await?;
-                Box::pin(libraries::apply(writer.store(), change, follower.replaces)).await?
+                Box::pin(libraries::apply(follower, writer, change)).await?
             }
             Effect::Writes(writes) => {
                 for write in writes {
@@ -160,7 +177,31 @@ impl<'s> Applier<'s> {
             };
             self.write_gathered().await?;
         }
-        Ok(())
+        Ok(ControlFlow::Continue(()))
+    }
+
+    /// A master also deletes the keys that it has handed to another. Their slots keep them, and take no more changes
+    /// (rule: no-guess-deletes-the-copy). It breaks if the master can no longer say which slots those are.
+    async fn leave_behind(&mut self, deletion: &Effect) -> anyhow::Result<ControlFlow<()>> {
+        let session = self.session;
+        let mut slots = match deletion {
+            Effect::Clear(ranges) => Vec::from_iter(ranges.iter().flat_map(|it| it.iter())),
+            Effect::Writes(writes) => Vec::from_iter(writes.iter().map(|it| it.slots[0])),
+            _ => Vec::new(),
+        };
+        slots.retain(|it| self.points[it.index()].is_some());
+        while !slots.is_empty() && !session.departures.knows_up_to(self.offset) {
+            if session.must_end() {
+                return Ok(ControlFlow::Break(()));
+            }
+            drop(timeout(TICK, session.departures.news.notified()).await);
+        }
+        slots.retain(|&it| session.departures.is_leaving(it));
+        if !slots.is_empty() {
+            slots.iter().for_each(|it| self.points[it.index()] = None);
+            session.leave_behind(&slots).await?;
+        }
+        Ok(ControlFlow::Continue(()))
     }
 
     /// It also gathers the writes of other slots, so that the parts are the same for any `--slots`.
@@ -213,7 +254,9 @@ impl<'s> Applier<'s> {
         if slots.is_empty() {
             return Ok(());
         }
-        (self.session.follower.commands).update(|it| it + writes.len() as u64);
+        let follower = self.session.follower;
+        follower.commands.update(|it| it + writes.len() as u64);
+        writes.iter().for_each(|it| follower.doubts.note(it));
         let change = Change {
             slots,
             commands: writes.into_iter().map(|it| it.command).collect(),
@@ -254,7 +297,9 @@ impl<'s> Applier<'s> {
     }
 
     async fn write_position(&self, slot: Slot) -> anyhow::Result<()> {
-        let own = self.points[slot.index()].expect("it is a slot of the session");
+        let Some(own) = self.points[slot.index()] else {
+            return Ok(());
+        };
         let position = Position {
             own,
             ..self.position
@@ -266,11 +311,9 @@ impl<'s> Applier<'s> {
     }
 
     /// Without positions, the next run takes a snapshot and does not meet this command again.
-    async fn refuse(&self, why: anyhow::Error) -> anyhow::Result<()> {
-        self.session
-            .writer
-            .forget_positions(&self.session.slots)
-            .await?;
+    async fn refuse<T>(&self, why: anyhow::Error) -> anyhow::Result<T> {
+        self.session.leave_behind(&self.session.slots).await?;
+        self.session.writer.flush().await?;
         Err(anyhow!(
             "it has run {why:#}. Once the application no longer does that, run the same command to copy it anew"
         ))

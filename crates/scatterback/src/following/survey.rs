@@ -19,6 +19,7 @@ pub struct Survey {
     /// What the cluster cannot hold. The first of those have been named.
     pub misfits: u64,
     pub libraries: Vec<Vec<u8>>,
+    pub slot_keys: BTreeMap<Slot, u64>,
     /// The memory that the keys need.
     pub slot_bytes: BTreeMap<Slot, u64>,
     /// The one that the stream has selected when it goes on.
@@ -37,6 +38,7 @@ pub async fn survey(
         let misfit = match record {
             Record::Key(record) => {
                 survey.keys += 1;
+                *survey.slot_keys.entry(Slot::of(&record.key)).or_default() += 1;
                 *survey.slot_bytes.entry(Slot::of(&record.key)).or_default() +=
                     follower.sizes.stored_bytes(&record);
                 let reserved = is_own_key(&record.key).then(|| "its name is reserved".into());

@@ -1,7 +1,7 @@
 //! `--compare` and `--switch`, on the side that asks. It chooses the horizons, and decides that the switch has happened.
 
 use super::requests::{Asker, Counts, Task};
-use crate::copying::{Store, stage};
+use crate::copying::{Store, record};
 use anyhow::{Context, ensure};
 use scatterback_protocol::SlotRange;
 use std::time::Duration;
@@ -27,7 +27,7 @@ pub async fn switch(target: &Store, slots: SlotRange) -> anyhow::Result<()> {
         release_most(asker, target, began.elapsed()).await?;
         let stopped = Instant::now();
         let ranges = Vec::from_iter(asker.ask(Task::Stop).await?.iter().map(|it| it.0));
-        let is_done = stage::commit(target, &ranges, &asker.name()).await?;
+        let is_done = record::commit(target, &ranges, asker.name()).await?;
         ensure!(
             is_done,
             "a `scatterback follow` has given it up or been restarted"
