@@ -141,6 +141,7 @@ master's keys waited until its whole log had been replayed.
 - [bells.md](bells.md): waking clients that are blocked across slots, in place of polling
 - [trades.md](trades.md): atomic requests across slots, and an `MGET` in one round trip
 - [following.md](following.md): following a live Redis, comparing it while it is written, and a switch in rounds
+- [switchover.md](switchover.md): one state machine and one record for `follow`, and how a source that cannot check anything is fenced
 - [instants.md](instants.md): one instant for a whole snapshot, and how its parts agree on it
 - [cuts.md](cuts.md): no half of a request across slots in a snapshot or after a loss, and the bugs that a search for a serial order found
 - [scars.md](scars.md): keeping what the key directory knows, so that accepting a loss changes no answer

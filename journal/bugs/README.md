@@ -95,6 +95,17 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 ## Fixed
 
 - [abandoned-head-kept](abandoned-head-kept.md): A backup whose disk had hung kept the file of an empty head
+- [stale-follower-wipes-cluster](stale-follower-wipes-cluster.md): A `follow` that had stalled through a switch wiped the cluster
+- [switch-while-source-writes](switch-while-source-writes.md): `--switch` succeeded while the source went on confirming writes
+- [switch-and-expired-fields](switch-and-expired-fields.md): A switch from Valkey revived expired fields, and took the lifetime from hashes
+- [older-snapshot-skips-writes](older-snapshot-skips-writes.md): A shared snapshot made `follow` skip writes
+- [only-copy-deleted](only-copy-deleted.md): `follow` deleted the only copy when its source returned empty
+- [promote-lacks-migrated-slots](promote-lacks-migrated-slots.md): `--promote` lacked the slots that had just migrated
+- [failover-picks-follow](failover-picks-follow.md): A plain `FAILOVER` picked `follow`, and the source took no more writes
+- [failed-switch-leaves-fence](failed-switch-leaves-fence.md): A failed switch left the source refusing writes
+- [stored-results-differ](stored-results-differ.md): Stored results differed from the source's, and no new run mended them
+- [deleted-library-stays](deleted-library-stays.md): A deleted library of functions outlived the switch
+- [password-in-follows-url](password-in-follows-url.md): `follow` took a password in a flag
 - [job-sees-an-earlier-time](job-sees-an-earlier-time.md): A long script saw a time from before the write of one of its keys
 - [old-function-behind-a-cut](old-function-behind-a-cut.md): A dead master ran an old function after its replacement was confirmed
 - [abandoned-script-keeps-locks](abandoned-script-keeps-locks.md): A long script kept its keys after its client had timed out and closed

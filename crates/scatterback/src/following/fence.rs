@@ -224,14 +224,17 @@ pub async fn check_rights(link: &mut Link, server: SocketAddr) -> anyhow::Result
         setting(link, LAG).await? > 0,
         "the writes at {server} cannot be stopped while its {LAG} is 0"
     );
-    // This is no line, so it must not set even the value that it has read.
-    match link.call(&["CONFIG", "SET", SETTING, "none"]).await {
-        Err(error) if format!("{error:#}").contains("CONFIG SET failed") => {}
-        answer => drop(answer?),
+    // Both are sent with a wrong value. This is no line, and even a pause of no length ends a migration of Redis.
+    for (words, refusal) in [
+        (["CONFIG", "SET", SETTING, "none"], "CONFIG SET failed"),
+        (["CLIENT", "PAUSE", "none", "WRITE"], "not an integer"),
+    ] {
+        match link.call(&words).await {
+            Err(error) if format!("{error:#}").contains(refusal) => {}
+            answer => drop(answer?),
+        }
     }
-    link.call(&["CLIENT", "PAUSE", "0", "WRITE"])
-        .await
-        .map(drop)
+    Ok(())
 }
 
 /// The fence is read first, so the rest is from a time at which that was as it says.

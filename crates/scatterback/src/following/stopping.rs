@@ -201,6 +201,12 @@ impl<'s, 'f> Stopping<'s, 'f> {
             servers,
         ) = (self.masters, &self.servers);
         self.links = try_join_all(servers.all().map(|it| follower.dial(it))).await?;
+        // A pause would end a migration of Redis that has begun since the comparison.
+        let check = async |(addr, link): (&SocketAddr, &mut Link)| {
+            let look = fence::look(follower, link).await?.0;
+            look.is_fit(true).map_err(|why| anyhow!("{addr} {why}"))
+        };
+        try_join_all(servers.masters.iter().zip(&mut self.links).map(check)).await?;
         let open = servers.all().filter(|it| !servers.fenced.contains(it));
         self.fences
             .dial(follower, (writer.store(), writer.claim()), open)

@@ -5,6 +5,7 @@ use crate::snapshots::{Data, read, say};
 use crate::traffic::connect;
 use redis::cluster::{ClusterClient, ClusterConnection};
 use redis::cmd;
+use rustix::process::{Pid, Signal, kill_process};
 use scatterback_protocol::Slot;
 use std::fs;
 use std::net::SocketAddr;
@@ -12,7 +13,7 @@ use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
-const SETTINGS: &str = "--cluster-enabled yes --cluster-node-timeout 3000 --repl-backlog-size 64mb";
+const SETTINGS: &str = "--cluster-enabled yes --cluster-node-timeout 3000 --repl-backlog-size 64mb --enable-debug-command yes";
 
 /// A real server. Its ports stay claimed until it is dropped, even if its process has ended.
 pub struct Valkey {
@@ -56,6 +57,32 @@ impl Valkey {
             dir,
             _ports: ports,
         }
+    }
+
+    /// Returns when that has this one's data.
+    pub fn add_replica(&self) -> Valkey {
+        let settings = format!("--replicaof 127.0.0.1 {}", self.addr.port());
+        let mut replica = Valkey::start_with(None, &settings);
+        replica.await_info("master_link_status:up");
+        replica
+    }
+
+    pub fn await_info(&mut self, text: &str) {
+        await_answer(self, "INFO", "everything", text);
+    }
+
+    pub fn signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(&self.process), signal).unwrap();
+    }
+
+    /// The process that is saving its snapshot.
+    pub fn child(&self) -> Pid {
+        let list = format!("/proc/{0}/task/{0}/children", self.process.id());
+        Pid::from_raw(fs::read_to_string(list).unwrap().trim().parse().unwrap()).unwrap()
+    }
+
+    pub fn has_exited(&mut self) -> bool {
+        self.process.try_wait().unwrap().is_some()
     }
 
     pub fn read(&mut self) -> Data {
@@ -155,7 +182,7 @@ impl ValkeyCluster {
     }
 }
 
-fn id(node: &mut Valkey) -> String {
+pub fn id(node: &mut Valkey) -> String {
     cmd("CLUSTER")
         .arg("MYID")
         .query(&mut node.connection)

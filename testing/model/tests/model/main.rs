@@ -13,6 +13,7 @@ mod quorum;
 mod recording;
 mod scars;
 mod steady;
+mod switches;
 mod trades;
 mod waiters;
 mod will;

@@ -1,6 +1,10 @@
 //! `scatterback follow`, with Valkey as the source.
 
+mod choices;
+mod fences;
+mod guards;
 mod running;
+mod scene;
 mod switching;
 
 use crate::harness::eventually;
@@ -250,7 +254,7 @@ fn fails(mut command: Command, text: &str) {
     assert!(code == 1 && said.contains(text), "{said}");
 }
 
-/// `follow` confirms to its master only what the cluster has saved.
+/// `follow` confirms to its master only what the cluster has saved, and never the last byte.
 fn await_saved(source: &mut Valkey) {
     let mut info = |name| {
         let all: redis::InfoDict = cmd("INFO").query(&mut source.connection).unwrap();
@@ -258,11 +262,17 @@ fn await_saved(source: &mut Valkey) {
     };
     let end: u64 = info("master_repl_offset").parse().unwrap();
     eventually("the cluster has saved all", || {
-        let replica = info("slave0");
+        let replicas = [info("slave0"), info("slave1")];
+        let replica = replicas
+            .into_iter()
+            .find(|it| it.contains("port=0,"))
+            .unwrap_or_default();
         let saved = replica
             .split(',')
             .find_map(|it| it.strip_prefix("offset=")?.parse().ok());
-        (saved >= Some(end)).then_some(()).ok_or(replica)
+        (saved >= Some(end.saturating_sub(1)))
+            .then_some(())
+            .ok_or(replica)
     });
 }
 

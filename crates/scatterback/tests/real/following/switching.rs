@@ -1,15 +1,13 @@
 //! The switch, what undoes it, and the manual's way in and out.
 
+use super::scene::{Scene, now_ms};
 use super::{FINISHED, FOLLOWS, Running, command, fails, run_until};
-use crate::fixture::Fixture;
-use crate::harness::{PROGRAM, eventually};
+use crate::harness::PROGRAM;
 use crate::snapshots::{assert_same, empty_cluster, read_cluster, say, succeed, tool};
 use crate::valkey::Valkey;
-use redis::{Commands, cmd};
 use scatterback_protocol::Slot;
 use std::path::Path;
 use std::process::Command;
-use std::time::SystemTime;
 
 const MANUAL: &str = include_str!("../../../../../docs/moving.md");
 const HOLD_MS: i64 = 4_000_000_000_000_000;
@@ -118,69 +116,4 @@ fn a_write_is_not_taken_for_saved_once_its_slot_has_lost_its_position() {
     say(&mut scene.target.stock_client(), &emptying);
     scene.write("SET a 1");
     running.await_failure("been emptied");
-}
-
-/// One slot is followed, and the test can ask in the place of a `--switch`.
-struct Scene {
-    source: Valkey,
-    target: Fixture,
-}
-
-impl Scene {
-    fn new() -> Scene {
-        Scene {
-            source: Valkey::start(None),
-            target: empty_cluster(4),
-        }
-    }
-
-    fn follow(&self, flags: &str) -> Command {
-        let flags = format!("--slots {} {flags}", Slot::of(b"a"));
-        command(
-            self.source.addr,
-            &self.target.cluster.client_addrs(),
-            &flags,
-        )
-    }
-
-    fn write(&mut self, lines: &str) {
-        lines
-            .split("; ")
-            .for_each(|it| say(&mut self.source.connection, it));
-    }
-
-    fn deadline(&mut self, name: &str) -> i64 {
-        let key = format!("{{a}}{name}");
-        eventually("a deadline is read", || {
-            self.target.stock_client().pexpire_time(&key)
-        })
-    }
-
-    fn ask(&self, number: u32, task: &str) {
-        let (ours, slot) = (&mut self.target.stock_client(), Slot::of(b"a"));
-        let request = format!("7 {number} {slot}-{slot} {task}");
-        eventually("it is asked", || {
-            cmd("SET").arg((own_key("request"), &request)).exec(ours)
-        });
-        eventually(task, || {
-            let answers: Vec<String> = ours.hvals(own_key("answers")).unwrap_or_default();
-            let is_done = answers.concat().starts_with(&format!("7 {number} done"));
-            is_done.then_some(()).ok_or(answers)
-        });
-    }
-
-    fn withdraw(&self) {
-        say(
-            &mut self.target.stock_client(),
-            &format!("DEL {}", own_key("request")),
-        );
-    }
-}
-
-fn own_key(name: &str) -> String {
-    format!("{}scatterback:{name}", Slot::at(0).some_tag())
-}
-
-fn now_ms() -> i64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as i64
 }

@@ -1,0 +1,68 @@
+//! What the source has chosen is copied, and not chosen again.
+
+use super::scene::Scene;
+use super::{FINISHED, FOLLOWS, await_saved, command, fails, run_until};
+use crate::snapshots::{assert_same, read_cluster, succeed};
+use redis::cmd;
+
+#[test]
+fn stored_results_have_the_sources_order_of_ties_and_so_has_what_is_made_of_them() {
+    let mut scene = Scene::new();
+    let (from, to) = (scene.source.addr, scene.target.cluster.client_addrs());
+    let running = run_until(FOLLOWS, command(from, &to, ""));
+    for n in (0..20).map(|it| it * 7 % 20) {
+        scene.write(&format!("SET country:{n} {}", ["de", "fr", "jp"][n % 3]));
+        let (x, y) = (n * 37 % 100, n * 61 % 100);
+        scene.write(&format!(
+            "RPUSH {{a}}players {n}; GEOADD {{a}}places 13.{x:02} 38.{y:02} {n}"
+        ));
+    }
+    scene.write(
+        "MULTI; SORT {a}players BY country:* ALPHA LIMIT 0 5 STORE page; LMOVE page first LEFT LEFT; \
+        GEOSEARCHSTORE {a}near {a}places FROMLONLAT 13.54 38.71 BYRADIUS 60 km COUNT 3 ANY; \
+        COPY {a}near {a}copy; ZUNIONSTORE {a}union 1 {a}copy; EXEC",
+    );
+    succeed(&mut command(from, &to, "--switch"));
+    running.await_end(0, FINISHED);
+    assert_same(&read_cluster(&scene.target), &scene.source.read());
+}
+
+#[test]
+fn a_key_that_differs_is_named_and_copied_anew_unless_it_may_be_someone_elses() {
+    let mut scene = Scene::new();
+    scene.write("SET {a}1 1 EX 9000; RPUSH {a}2 x y");
+    let _running = scene.begin("");
+    for line in ["SET {a}1 other", "DEL {a}2"] {
+        scene.query::<()>(line);
+    }
+    fails(scene.follow("--compare"), "2 of 2 keys differ");
+    succeed(&mut scene.follow("--compare"));
+    scene.query::<()>("SET {a}3 foreign");
+    fails(
+        scene.follow("--compare"),
+        "1 of them are only in the cluster",
+    );
+    assert_eq!(scene.query::<String>("GET {a}3"), "foreign");
+}
+
+#[test]
+fn fields_that_the_source_has_yet_to_reclaim_stay_expired_and_their_hash_keeps_its_lifetime() {
+    let mut scene = Scene::new();
+    scene.write("DEBUG SET-ACTIVE-EXPIRE 0");
+    scene.write("MULTI; HSETEX {a}cart PX 50 FIELDS 1 hold 1; EXPIRE {a}cart 9000; EXEC");
+    scene.write("HSET {a}login name 1; HSETEX {a}login PX 50 FIELDS 2 token 1 code 1");
+    let running = scene.begin("");
+    // A round goes by the source's time in whole seconds.
+    std::thread::sleep(std::time::Duration::from_millis(1100));
+    scene.release();
+    scene.write("HSET {a}cart item 1; HEXPIRE {a}login 9000 FIELDS 2 token name; HPERSIST {a}login FIELDS 2 code name");
+    await_saved(&mut scene.source);
+    scene.ask(3, "stop");
+    scene.commit();
+    running.await_end(0, FINISHED);
+    let deadline = cmd("PEXPIRETIME")
+        .arg("{a}cart")
+        .query(&mut scene.source.connection);
+    assert!(scene.deadline("cart") > 0 && deadline == Ok(scene.deadline("cart")));
+    assert_eq!(scene.query::<Vec<String>>("HKEYS {a}login"), ["name"]);
+}
