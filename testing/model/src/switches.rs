@@ -465,6 +465,15 @@ impl Switches {
             it.machine.advance(outcome);
             it.cursor = 0;
         }
+        // These have nothing to do, so a stall before one is a stall before the next.
+        while match it.machine.step() {
+            Step::Redial => state.record.lines.is_empty() && it.open.is_empty(),
+            Step::Lift => it.open.is_empty() && it.recorded.is_empty(),
+            Step::Strike => it.recorded.is_empty(),
+            step => step == Step::Pause,
+        } {
+            it.machine.advance(Outcome::Done);
+        }
         if it.machine.step() == Step::End {
             (it.open, it.recorded, it.cleared, it.session) = Default::default();
         }

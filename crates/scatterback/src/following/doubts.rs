@@ -48,12 +48,14 @@ pub enum Doubt {
     Fields(BTreeSet<Vec<u8>>),
 }
 
+/// A key, after its slot.
+type Place = (Slot, Vec<u8>);
 type Doubtful = Vec<(Vec<u8>, Doubt)>;
 
 /// Its clones share them.
 #[derive(Clone)]
 pub struct Doubts {
-    keys: Rc<RefCell<BTreeMap<(Slot, Vec<u8>), Doubt>>>,
+    keys: Rc<RefCell<BTreeMap<Place, Doubt>>>,
     /// How often all of them have been mended.
     whole_passes: Rc<Cell<u64>>,
     is_valkey: bool,
@@ -159,7 +161,7 @@ impl Doubts {
         let keys = self.keys.borrow();
         let all = Vec::from_iter(keys.iter());
         let groups = all.chunk_by(|a, b| is_lone || a.0.0 == b.0.0);
-        let own = |some: &[(&(Slot, Vec<u8>), &Doubt)]| {
+        let own = |some: &[(&Place, &Doubt)]| {
             Vec::from_iter(some.iter().map(|it| (it.0.1.clone(), it.1.clone())))
         };
         groups
@@ -169,7 +171,7 @@ impl Doubts {
     }
 }
 
-fn place(key: &[u8]) -> (Slot, Vec<u8>) {
+fn place(key: &[u8]) -> Place {
     (Slot::of(key), key.into())
 }
 

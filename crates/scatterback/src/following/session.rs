@@ -190,8 +190,8 @@ impl Session<'_> {
             // A shutdown pauses the writes, and then asks for confirmations.
             let may_shut_down =
                 std::mem::replace(&mut before, received) == received && received != asked_at;
-            let must_look = !self.follower.is_lone()
-                && !(self.departures.knows_up_to(received) && self.departures.has_all());
+            let is_known = self.departures.knows_up_to(received) && self.departures.has_all();
+            let must_look = !self.follower.is_lone() && !is_known;
             if !may_shut_down && !must_look {
                 continue;
             }

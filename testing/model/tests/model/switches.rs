@@ -11,7 +11,8 @@ const USUAL: Switches = Switches {
 };
 
 fn search(model: Switches) {
-    let search = model.checker().spawn_dfs().join();
+    let checker = model.checker().finish_when(HasDiscoveries::AnyFailures);
+    let search = checker.spawn_dfs().join();
     println!("{} states", search.unique_state_count());
     search.assert_properties();
 }
