@@ -39,11 +39,12 @@ A process can stall between any check and its `CONFIG SET`, and so raise a fence
 ## What cannot be known
 
 A server that restarts has no fence, since `CONFIG REWRITE` would make a failed switch outlast a restart too. If that happens after the last look, it is the same as a restart just after the switch.
+A *new* `follow --replace` then finds no sign of the switch, and does what it is told. The model found this too, and leaves it out.
 A replica that `follow` has never seen, or cannot reach, is not fenced.
 
 ## The model
 
-[It](../testing/model/src/switches.rs) runs two real machines against one record and two servers. Each of its eleven planted flaws has a counterexample of 14 to 33 steps. Six of them are what 88878fe3 did.
+[It](../testing/model/src/switches.rs) runs two real machines against one record and two servers. Each of its eleven planted flaws has a counterexample.
 
 ## Wrong guesses
 

@@ -518,13 +518,10 @@ impl Model for Switches {
         let ([first, second], may_fail) = (&state.servers, state.faults > 0);
         for (index, it) in state.processes.iter().enumerate() {
             let step = it.machine.step();
-            // To begin on a cluster in use, when the source does not show a switch, is what `--replace` is for.
+            // To begin on a cluster in use, when a server of the source shows no switch, is what `--replace` is for.
             let is_new_copy = step == Step::Enrol
                 && state.finished_by.is_some()
-                && state
-                    .servers
-                    .iter()
-                    .all(|it| !(it.has_slot && it.is_fenced));
+                && state.servers.iter().any(|it| !it.is_fenced);
             let is_late_promotion = step == Step::Enrol
                 && index == 1
                 && self.second_goal == Goal::Promote
