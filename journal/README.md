@@ -192,6 +192,7 @@ master's keys waited until its whole log had been replayed.
 - [tagged-formats.md](tagged-formats.md): messages and files that can change, and feature levels
 - [changes-up-to-0.1.0.md](changes-up-to-0.1.0.md): every change and fix from before releases had numbers
 - [old-releases.md](old-releases.md): refusing the processes of old releases without a bridge, and showing versions
+- [unreleased-tree.md](unreleased-tree.md): which fixes we took from a tree that was never released
 - [releases.md](releases.md): the commits from which a cluster can be upgraded
 - [raising-the-level.md](raising-the-level.md): letting the feature level rise by itself, and running only at level 8 and above
 

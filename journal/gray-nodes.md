@@ -39,3 +39,8 @@ and each key that is asked for meanwhile risks TCP's timer. A recovery does not 
 
 In single runs, fewer than 100 requests of the last 10 s took over 100 ms with a loss of 3%, of 5%, of 5% in either direction alone, with the flapping link, and with a process that was stopped for 180 ms in every 200.
 When three other nodes crashed as well, 185 did, in a run that shared its cores with another.
+
+## The only node with room is shunned
+
+In seed 1878, a full cluster's only empty node had three strikes. The owners of 188 slots had no memory to replay them, and a stopping node waited too, for longer than a recovery may take.
+Slots that no trusted node can take are now handed on to a shunned one, which serves them better than nobody.

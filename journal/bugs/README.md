@@ -94,6 +94,9 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 
 ## Fixed
 
+- [large-trade-never-ends](large-trade-never-ends.md): A large request across slots never ended on a busy machine
+- [only-room-is-shunned](only-room-is-shunned.md): Slots waited although a shunned node had room for them
+- [rate-read-from-excerpt](rate-read-from-excerpt.md): `CONFIG SET disk-rate` read only the start of its value
 - [pause-returns-early](pause-returns-early.md): A test went on before its paused node had stopped
 - [keeper-holds-ports](keeper-holds-ports.md): A keeper that started late still had its node's ports
 - [late-answers-bar-datagrams](late-answers-bar-datagrams.md): Late answers passed for lost datagrams

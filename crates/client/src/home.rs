@@ -107,7 +107,12 @@ impl Home {
 
     /// As far as the connections so far have shown. Some nodes may then be of release 0.5.0.
     pub fn is_below_level_9(&self) -> bool {
-        self.known().level < FeatureLevel::RELEASE_0_6.0.into()
+        !self.has_reached(FeatureLevel::RELEASE_0_6)
+    }
+
+    /// As far as the connections so far have shown.
+    pub fn has_reached(&self, level: FeatureLevel) -> bool {
+        self.known().level >= level.0.into()
     }
 
     /// For the first attempt at these commands across slots, under a name that only this process knows.

@@ -38,6 +38,8 @@ use std::time::Duration;
 
 /// How often the slots of blocked clients are checked for having left.
 const SLOT_CHECK_PERIOD: Duration = Duration::from_millis(20);
+/// A proxy is told that its request has blocked only after this long, so that a busy queue pays nothing for it.
+const NOTICE_AFTER: Duration = Duration::from_millis(10);
 /// A longer timeout is taken as none.
 const TIMEOUT_MAX: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
 /// What a key that is waited for takes beyond its three copies. Most of it is its line of clients.
@@ -56,10 +58,19 @@ pub struct Wait {
     /// The proxy that has its client, if any.
     door: Option<Door>,
     taking: Option<Taking>,
+    notice: Option<Notice>,
     /// The ids that it has noted for `$` may be those of entries up to this one.
     pub ids_as_of: Seq,
     /// The memory that it takes, here and in [`Waiters`].
     pub footprint: usize,
+}
+
+/// Tells a proxy that its request has found nothing. That shows the keys as a reply does, and so waits like one.
+#[derive(Clone, Copy)]
+struct Notice {
+    due: Time,
+    confirmed_by: Time,
+    shown: Seq,
 }
 
 /// How a waiter takes from its key.
@@ -101,6 +112,8 @@ pub struct Proxied {
     pub waited: Duration,
     /// One of those is known to have found nothing.
     pub has_blocked: bool,
+    /// The proxy wants to be told when this one has.
+    pub wants_notice: bool,
 }
 
 /// The blocked clients, and which of them should be run again.
@@ -114,6 +127,8 @@ pub struct Waiters {
     by_deadline: BTreeSet<(Time, ClientId)>,
     /// The last `CLIENT WAITER` of each connection.
     pub(crate) announced: BTreeMap<ClientId, Proxied>,
+    /// The oldest first, each with the count in its waiter's ticket.
+    notices: VecDeque<(ClientId, u64, Notice)>,
     offers: Offers,
     by_slot: BTreeMap<(Slot, Option<AssignmentId>), BTreeSet<ClientId>>,
     /// The keys that were written and are being offered to their clients.
@@ -220,6 +235,7 @@ pub fn run<'a>(
                 since: proxied.map_or(now, |it| earlier(now, it.waited)),
                 door,
                 taking: Taking::of(command, args),
+                notice: None,
                 ids_as_of,
                 footprint: (blocked.keys.iter())
                     .map(|key| KEY_OVERHEAD_BYTES + 3 * key.len())
@@ -228,6 +244,11 @@ pub fn run<'a>(
             })
         });
         wait.assignment = request.host.log().assignment(slot);
+        wait.notice = proxied.filter(|it| it.wants_notice).map(|_| Notice {
+            due: now + NOTICE_AFTER,
+            confirmed_by: request.host.next_ticket(),
+            shown: request.host.log().last_seq(),
+        });
     }
     outcome
 }
@@ -391,6 +412,7 @@ impl Waiters {
                 (wait.taking).filter(|_| line.clients.is_empty() || line.taking == wait.taking);
             line.clients.insert(waiter.ticket.clone(), client);
         }
+        (self.notices).extend(wait.notice.map(|it| (client, self.last_ticket, it)));
         self.by_deadline.insert((waiter.until, client));
         self.by_slot.entry(place).or_default().insert(client);
         self.by_client.insert(client, waiter);
@@ -624,13 +646,34 @@ impl Waiters {
         due
     }
 
-    /// When [`Self::take_due`] should be called at the latest.
-    pub fn next_due(&self) -> Time {
+    /// The next connection that is to be told that its request has blocked.
+    pub fn next_notice(&mut self, now: Time, host: &mut dyn Host) -> Option<ClientId> {
+        loop {
+            let &(client, count, notice) = self.notices.front()?;
+            let waits = (self.by_client.get(&client)).is_some_and(|it| it.ticket.number.1 == count);
+            if waits && (now < notice.due || !host.log().is_saved(notice.shown)) {
+                return None;
+            }
+            if waits && host.confirmed_at() < notice.confirmed_by {
+                host.ask_confirmation(notice.confirmed_by);
+                return None;
+            }
+            self.notices.pop_front();
+            if waits {
+                return Some(client);
+            }
+        }
+    }
+
+    /// When [`Self::take_due`] and [`Self::next_notice`] should be called at the latest.
+    pub fn next_due(&self, now: Time) -> Time {
         let deadline = self.by_deadline.first().map(|&(until, _)| until);
+        let notice = self.notices.front().map(|it| it.2.due);
         let slot_check = (!self.by_slot.is_empty()).then_some(self.next_slot_check);
         deadline
             .into_iter()
             .chain(slot_check)
+            .chain(notice.filter(|&due| due > now))
             .fold(self.offers.next_due(), Time::min)
     }
 }

@@ -36,6 +36,7 @@ use scatterback_protocol::trade::TradeMessage;
 use scatterback_protocol::{Addr, Clock, Seq, Slot, Time};
 use scatterback_pubsub::Publisher;
 use scatterback_resp::parser::Parser;
+use scatterback_spec::BLOCKED_NOTICE;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -198,7 +199,10 @@ impl Clients {
         wake = wake.min(self.wake_behind_departed(clock.now));
         wake = wake.min(self.map_waiters.wake_at());
         wake = wake.min(self.shared.snapshots.hold.due());
-        wake = wake.min(self.shared.waiters.next_due());
+        while let Some(client) = self.shared.waiters.next_notice(clock.now, host) {
+            self.update(client, |it| it.output.reply.bytes.extend(BLOCKED_NOTICE));
+        }
+        wake = wake.min(self.shared.waiters.next_due(clock.now));
         wake = wake.min(self.sweeper.next_turn(host.log()).max(clock.now));
         self.deliver_messages();
         self.ring_bells();

@@ -12,6 +12,7 @@ use crate::map::{Map, Node};
 use scatterback_client::routing::{Asking, Home, Stream, UnderWay, Witnesses, dial, is_denial};
 use scatterback_client::{Command, Error, Login, Tls};
 use scatterback_resp::frames::Scanner;
+use scatterback_spec::BLOCKED_NOTICE;
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::io;
@@ -85,6 +86,8 @@ struct Shared {
     /// How much longer than usual the node may be silent.
     grace: Cell<Duration>,
     has_joined: Cell<Option<bool>>,
+    /// None unless the node has been asked to say when the request has blocked.
+    has_blocked: Cell<Option<bool>>,
     clock: Rc<LinkClock>,
     /// As in [`Dial`], unless the link has subscriptions, and what the node has been told of it.
     last_loss: Rc<Cell<i64>>,
@@ -161,6 +164,16 @@ impl Link {
     /// What the node has answered to `CLIENT FENCE`, once it has.
     pub fn has_joined(&self) -> &Cell<Option<bool>> {
         &self.0.has_joined
+    }
+
+    /// For the next request, of which the node is asked to say when it has blocked.
+    pub fn expect_notice(&self) {
+        self.0.has_blocked.set(Some(false));
+    }
+
+    /// Whether the node has said so, once the request has ended.
+    pub fn take_notice(&self) -> bool {
+        self.0.has_blocked.take() == Some(true)
     }
 
     /// For a callback: whether the node took so long over its request that others had to wait.
@@ -392,7 +405,9 @@ impl Shared {
                 };
                 let replies;
                 (replies, rest) = rest.split_at(length);
-                if count.is_some_and(|it| self.withhold(replies, it)) {
+                if self.has_blocked.get().is_some() && replies == BLOCKED_NOTICE {
+                    self.has_blocked.set(Some(true));
+                } else if count.is_some_and(|it| self.withhold(replies, it)) {
                     self.release();
                 } else if greetings.next().is_some()
                     || !dial.take_unasked.as_ref().is_some_and(|take| take(replies))

@@ -7,6 +7,8 @@ pub const NOT_AUTHENTICATED: &str = "NOAUTH Authentication required.";
 pub const REDIS_VERSION: &str = "7.2.4";
 /// One `CLIENT VOUCH` names at most so many waiters, and one `CLIENT CLAIM` so many keys.
 pub const VOUCHED_MAX: usize = 256;
+/// After `CLIENT WAITER ... NOTICE`, this comes ahead of the reply to a request that has blocked.
+pub const BLOCKED_NOTICE: &[u8] = b">1\r\n+blocked\r\n";
 pub const CHANNEL_BYTES_MAX: usize = 4096;
 pub const NAME_TOO_LONG: &str = "ERR a channel or pattern may have 4096 bytes";
 /// The error for a subscription that [`asks_for_keyspace_events`].

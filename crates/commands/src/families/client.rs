@@ -173,13 +173,14 @@ pub fn client(request: &mut Request) -> Outcome {
             }));
         }
         // A node of release 0.5.0 goes by the first two, and by `VOUCH`.
-        ("waiter", [_, until, waited]) => {
+        ("waiter", [_, until, waited, options @ ..]) => {
             request.shared.waiters.announced.insert(
                 session.origin.client,
                 Proxied {
                     request: (session.id, session.requests + 1),
                     waited: nanoseconds(waited)? - Time(0),
                     has_blocked: until.eq_ignore_ascii_case(b"resumed"),
+                    wants_notice: options.iter().any(|it| it.eq_ignore_ascii_case(b"notice")),
                 },
             );
             reply.ok();

@@ -73,7 +73,7 @@ pub fn config(request: &mut Request) -> Outcome {
             request.reply.ok();
         }
         ("set", [name, size]) if Keyword::new(name).as_str() == "disk-rate" => {
-            let rate = crate::sizes::rate(&excerpt(size));
+            let rate = crate::sizes::rate(&String::from_utf8_lossy(size));
             let rate = rate.map_err(|why| error_from(format!("ERR disk-rate: {why}")))?;
             request.host.set_disk_rate(rate);
             request.reply.ok();

@@ -33,6 +33,9 @@ const NAMED_AT_ONCE: usize = TURN_WORK / KEY_WORK;
 const AWAITED_MAX: usize = 4096;
 /// A few commands on deep trees need no more runs.
 const FEW_RUNS: u32 = 16;
+/// A large attempt waits for a quarter of its age, up to this. With a fixed bound, one that takes long enough would
+/// always meet a longer silence, and never end ([why](../../../../journal/bugs/large-trade-never-ends.md)).
+const LARGE_PATIENCE_MAX: Duration = Duration::from_secs(4);
 /// About what a copy takes beyond its own bytes.
 const COPY_BYTES: usize = 128;
 
@@ -291,6 +294,10 @@ impl Attempts {
                     woken.extend(it.client);
                 }
             }
+            if it.progress.bytes > BATCH_BYTES {
+                let earned = ((now - it.began) / 4).min(LARGE_PATIENCE_MAX);
+                it.terms.patience = it.terms.patience.max(earned);
+            }
             it.follow_job();
             if may_let_read {
                 it.let_read_if_long(now);
@@ -473,7 +480,7 @@ impl Attempt {
     }
 
     pub fn be_patient(&mut self, patience: Duration) {
-        self.terms.patience = patience.clamp(self.terms.patience, PATIENCE_MAX);
+        self.terms.patience = self.terms.patience.max(patience.min(PATIENCE_MAX));
     }
 
     /// Borrows the keys for which its job waits.

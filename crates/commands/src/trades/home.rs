@@ -207,7 +207,7 @@ impl Attempt {
             let is_long = progress.bytes > BATCH_BYTES || self.began + LONG <= self.alive_at;
             // A long one has much to lose. A death still frees its keys, by the next map.
             if progress.bytes > BATCH_BYTES {
-                self.terms.patience = PATIENCE_MAX;
+                self.terms.patience = self.terms.patience.max(PATIENCE_MAX);
             }
             match progress.failure.take() {
                 Some(Some(refusal)) if refusal == LATE && request.standing.is_forwarded => {
@@ -356,7 +356,7 @@ impl Attempt {
             outcome => {
                 progress.phase = Phase::Running(run);
                 if let Err(Stop::Held(_, Cause::OwnJob)) = outcome {
-                    self.terms.patience = PATIENCE_MAX;
+                    self.be_patient(PATIENCE_MAX);
                     self.have_judged();
                 }
                 outcome.map(|()| None)
@@ -521,7 +521,7 @@ impl Attempt {
         }
         self.end(&mut request.shared.trades);
         request.shared.trades.counts.repeated += 1;
-        self.be_patient(2 * self.terms.patience);
+        self.terms.patience = PATIENCE_MAX.min(2 * self.terms.patience);
         *self = Attempt {
             slow: self.slowest(),
             ..Attempt::begin(request, self.id.home, self.id.began_ms, self.terms)

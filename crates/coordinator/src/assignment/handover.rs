@@ -8,7 +8,7 @@ use super::sizes::{Estimator, FreeBytes};
 use crate::Turn;
 use crate::store::{State, Store};
 use crate::view::View;
-use scatterback_protocol::map::{Assignment, Member, Source};
+use scatterback_protocol::map::{Assignment, Duty, Member, Source};
 use scatterback_protocol::{AssignmentId, LogId, Time};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -96,10 +96,15 @@ pub fn is_cheap(assignment: &Assignment, draft: &State, inputs: Inputs) -> bool 
 }
 
 pub fn may_take(member: &Member, assignment: &Assignment, view: View) -> bool {
+    member.is_trusted() && could_take(member, assignment, view)
+}
+
+/// The same, but it may be shunned.
+fn could_take(member: &Member, assignment: &Assignment, view: View) -> bool {
     let holds_the_slots =
         member.log == assignment.log || assignment.sources.iter().any(|it| it.log == member.log);
     !holds_the_slots
-        && member.is_in_service()
+        && member.duty == Duty::Full
         && view.is_available(member)
         && (view.detector.health(member.id)).is_some_and(|health| health.takes_writes)
 }
@@ -117,34 +122,78 @@ pub fn plan(
     let assignment = (draft.map.assignments()).find(|it| (it.log, it.id) == (log, id))?;
     let demand = demand_of(assignment, draft, inputs)?;
     let health = |node| inputs.detector.health(node);
-    let is_eligible = |member: &&Member| may_take(member, assignment, view);
-    let nodes = draft.map.up().filter(is_eligible).map(|it| it.id).collect();
-    let mut candidates = free.candidates(nodes, turn.rng);
-    if demand == Demand::AllFitInAmpleRoom {
-        candidates.retain(|it| {
-            let ample = health(it.node).map(|health| health.capacity_bytes / AMPLE_ROOM_PARTS);
-            ample.is_some_and(|ample| it.free_bytes >= ample)
-        });
-    }
-    if (assignment.sources.iter()).all(|it| draft.live_log(it.log).is_some()) {
-        // What a live source has is not known, but a move is small.
-        let emptiest = candidates.into_iter().max_by_key(|it| it.free_bytes);
-        candidates = Vec::from_iter(emptiest.filter(|it| it.free_bytes > 0));
-    }
-    if candidates.is_empty() {
-        return None;
-    }
-    let (old, slots) = (vec![assignment.clone()], assignment.slots);
-    let division = Division::new(old, candidates, Estimator::new(draft, inputs));
-    demand.is_met_by(division.fit()).then(|| {
-        tracing::warn!(%log, %slots, "an owner cannot replay its slots; handing them on");
-        division
+    // A shunned node is the last resort, but serves the slots better than nobody.
+    [true, false].into_iter().find_map(|are_trusted| {
+        let is_eligible = |member: &&Member| {
+            member.is_trusted() == are_trusted && could_take(member, assignment, view)
+        };
+        let nodes = draft.map.up().filter(is_eligible).map(|it| it.id).collect();
+        let mut candidates = free.candidates(nodes, turn.rng);
+        if demand == Demand::AllFitInAmpleRoom {
+            candidates.retain(|it| {
+                let ample = health(it.node).map(|health| health.capacity_bytes / AMPLE_ROOM_PARTS);
+                ample.is_some_and(|ample| it.free_bytes >= ample)
+            });
+        }
+        if (assignment.sources.iter()).all(|it| draft.live_log(it.log).is_some()) {
+            // What a live source has is not known, but a move is small.
+            let emptiest = candidates.into_iter().max_by_key(|it| it.free_bytes);
+            candidates = Vec::from_iter(emptiest.filter(|it| it.free_bytes > 0));
+        }
+        if candidates.is_empty() {
+            return None;
+        }
+        let (old, slots) = (vec![assignment.clone()], assignment.slots);
+        let division = Division::new(old, candidates, Estimator::new(draft, inputs));
+        demand.is_met_by(division.fit()).then(|| {
+            tracing::warn!(%log, %slots, "an owner cannot replay its slots; handing them on");
+            division
+        })
     })
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::assignment::sizes::Forecast;
+    use crate::testing::{self, Driver, healthy};
+    use scatterback_protocol::NodeId;
+    use scatterback_protocol::map::{Fault, Trust};
+
+    #[test]
+    fn a_shunned_node_takes_slots_that_no_other_has_room_for() {
+        let (mut driver, mut store) = (Driver::new(), testing::store(5));
+        let moved = store.draft().map.assignments().next().unwrap().clone();
+        let source = Source {
+            log: moved.log,
+            epoch: moved.epoch,
+            is_complete: false,
+        };
+        store.propose_assignment(moved.slots, NodeId(2), AssignmentId(9), vec![source]);
+        store.propose_member(Member {
+            trust: Trust {
+                shunned_for: Some(Fault::FallsSilent),
+                strikes: 3,
+            },
+            ..testing::member(3)
+        });
+        testing::commit(&mut store);
+        let health = |node| match node {
+            NodeId(3) => healthy(node),
+            _ => scatterback_protocol::health::Health {
+                capacity_bytes: 0,
+                ..healthy(node)
+            },
+        };
+        let inputs = Inputs {
+            detector: &driver.detector(&store, health),
+            recoveries: &Default::default(),
+            membership: &Default::default(),
+        };
+        let free = Forecast::default().free_bytes(Estimator::new(store.draft(), inputs));
+        let id = store.draft().map.assignments().next().unwrap().id;
+        assert!(plan(LogId(2), id, &free, &store, inputs, &mut driver.turn()).is_some());
+    }
 
     #[test]
     fn each_handover_must_be_surer_than_the_last() {

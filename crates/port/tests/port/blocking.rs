@@ -742,3 +742,37 @@ fn a_proxys_waiter_that_has_blocked_before_waits_on_for_a_key_of_another_type() 
         assert!(rig.read(2).contains(reply), "{wait}");
     }
 }
+
+#[test]
+fn a_proxy_that_asks_is_told_of_a_block_once_what_that_shows_is_saved_and_confirmed() {
+    for wait in ["BLPOP q 0", "XREAD BLOCK 0 STREAMS q 0"] {
+        let mut rig = Rig::new();
+        rig.ask("SET q text");
+        rig.send(0, "DEL q");
+        rig.send(1, &format!("CLIENT WAITER 0 0 0 NOTICE;{wait}"));
+        rig.send(2, &format!("CLIENT WAITER 0 0 0;{wait}"));
+        rig.wait_ms(100);
+        assert_eq!(rig.read(1), "+OK", "the deletion may yet be lost");
+        rig.save();
+        assert_eq!([rig.read(1), rig.read(2)], [">1 +blocked", "+OK"]);
+        rig.wait_ms(100);
+        assert_eq!(rig.read(1), "");
+    }
+    let mut rig = Rig::new();
+    rig.wait_ms(1);
+    rig.host.confirmed_at = Some(Time(0));
+    rig.send(1, "CLIENT WAITER 0 0 0 NOTICE;BLPOP q 0");
+    rig.wait_ms(100);
+    assert_eq!(rig.read(1), "+OK", "another master may have the key");
+    rig.host.confirmed_at = None;
+    rig.serve();
+    assert_eq!(rig.read(1), ">1 +blocked");
+}
+
+#[test]
+fn a_brief_wait_costs_no_notice() {
+    let mut rig = Rig::new();
+    rig.send(1, "CLIENT WAITER 0 0 0 NOTICE;BLPOP q 0.005");
+    rig.wait_ms(100);
+    assert_eq!(rig.read(1), "+OK *-1");
+}

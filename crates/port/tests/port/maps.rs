@@ -118,7 +118,14 @@ fn the_disk_rate_takes_sizes() {
         );
     }
     rig.ask("CONFIG SET disk-rate 5MB");
-    for (size, cause) in [("fast", "a size"), ("100", "a unit"), ("5mb", "ambiguous")] {
+    let with_a_tail = format!("7MB{}x", "\t".repeat(200));
+    let refused = [
+        ("fast", "a size"),
+        ("100", "a unit"),
+        ("5mb", "ambiguous"),
+        (&with_a_tail, "disk-rate:"),
+    ];
+    for (size, cause) in refused {
         let reply = rig.ask(&format!("CONFIG SET disk-rate {size}; CONFIG GET disk*"));
         assert!(
             reply.starts_with("-ERR") && reply.contains(cause) && reply.ends_with(" 5000000"),

@@ -143,6 +143,22 @@ fn wide_trades_that_queue_behind_each_other_are_not_begun_again() {
     clients.for_each(|it| assert_eq!(rig.read(it), "+OK"));
 }
 
+/// The machine is so busy that each attempt lasts longer than the time between two stalls.
+#[test]
+fn a_large_trade_ends_although_its_node_keeps_stalling() {
+    let rig = &mut rig_with_slow_jobs();
+    let pairs = String::from_iter((0..40_000).map(|it| format!(" {it} v")));
+    receive(rig, 0, &format!("{ACROSS} CALL MSET{pairs}"), "");
+    let mut replies = (1..5000).map(|count| {
+        turn(rig, if count % 70 == 0 { 1500 } else { 100 });
+        (rig.read(0), count)
+    });
+    let (reply, turns) = replies.find(|it| !it.0.is_empty()).unwrap_or_default();
+    assert_eq!(reply, "+OK");
+    assert!(turns > 140, "it has met too few stalls in {turns} turns");
+    assert_eq!(rig.clients.stats().trade_counts.repeated, 0);
+}
+
 #[test]
 fn a_trade_waits_for_slow_backups_as_a_plain_write_does() {
     let rig = &mut Rig::new();

@@ -35,7 +35,7 @@ pub struct Blocking {
     words: Vec<Vec<u8>>,
     /// The position of the timeout among the words.
     position: usize,
-    /// A node has found nothing for it, or has had it for long.
+    /// A node has found nothing for it, so it waits on if a key gets another type.
     has_blocked: bool,
 }
 
@@ -132,12 +132,12 @@ impl Blocking {
                 Ok::<_, Error>(match attempts.clear(&private.link).await? {
                     Ok(()) => {
                         let to = (node, &private.link);
-                        let is_resumed = self.has_blocked && !cluster.home.is_below_level_9();
-                        if is_resumed {
+                        let mut _waiter = None;
+                        if self.has_blocked && !cluster.home.is_below_level_9() {
                             waiters::announce_resumed(&private.link, since);
+                        } else if pipeline.is_some() || !self.entry.writes {
+                            _waiter = waiters::announce(cluster, pipeline.as_ref(), to, since);
                         }
-                        let _waiter = (pipeline.as_ref().filter(|_| !is_resumed))
-                            .and_then(|it| waiters::announce(cluster, it, to, since));
                         attempts.send(&request, &private.link).await
                     }
                     Err(failure) => Err(failure),
@@ -155,12 +155,12 @@ impl Blocking {
             }
             match outcome {
                 Ok(reply) => {
+                    private.link.take_notice();
                     cluster.give_back(private);
                     return attempts.confirm(&request, reply).await.map(Some);
                 }
                 Err(error) => {
-                    self.has_blocked |=
-                        private.link.was_connected() && wait.min(began.elapsed()) >= INNOCENT_AFTER;
+                    self.has_blocked |= private.link.take_notice();
                     last_link = Some(private);
                     attempts.note_loss(&error, node);
                     // The node has turned it away since the proxy stood still, which may have used up its time.

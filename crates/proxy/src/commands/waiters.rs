@@ -12,7 +12,7 @@ use crate::pipeline::Pipeline;
 use crate::request::Origin;
 use foldhash::HashMap;
 use scatterback_client::Command;
-use scatterback_protocol::Time;
+use scatterback_protocol::{FeatureLevel, Time};
 use scatterback_spec::VOUCHED_MAX;
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -37,27 +37,25 @@ impl Drop for Waiter<'_> {
     }
 }
 
-/// For the next request on this link, whose client has waited `since` then.
+/// For the next request on this link, whose client has waited `since` then. A read has no `pipeline`.
 pub fn announce<'c>(
     cluster: &'c Cluster,
-    pipeline: &Rc<Pipeline>,
+    pipeline: Option<&Rc<Pipeline>>,
     (node, link): (Node, &Link),
     since: Instant,
 ) -> Option<Waiter<'c>> {
     let (name, now) = (fastrand::i64(0..), cluster.time());
-    let is_vouched_for = cluster.home.is_below_level_9() && !has_left(pipeline);
-    let until = if is_vouched_for {
-        vouched_until(link, now)
-    } else {
-        0
-    };
+    let vouched_for = pipeline.filter(|it| cluster.home.is_below_level_9() && !has_left(it));
+    let until = vouched_for.map_or(0, |_| vouched_until(link, now));
     let command = Command::keyless("CLIENT").arg("WAITER").number(name);
-    drop(
-        link.ask(&[command
-            .number(until)
-            .number(since.elapsed().as_nanos() as i64)]),
-    );
-    is_vouched_for.then(|| {
+    let command = (command.number(until)).number(since.elapsed().as_nanos() as i64);
+    if cluster.home.has_reached(FeatureLevel::RELEASE_0_7) {
+        link.expect_notice();
+        drop(link.ask(&[command.arg("NOTICE")]));
+    } else if pipeline.is_some() {
+        drop(link.ask(&[command]));
+    }
+    vouched_for.map(|pipeline| {
         (cluster.waiters.0.borrow_mut()).insert(name, (node, pipeline.clone()));
         Waiter(&cluster.waiters, name)
     })

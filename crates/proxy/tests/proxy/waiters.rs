@@ -1,8 +1,10 @@
 //! What the proxy tells the nodes of its blocked clients (rule: waiters-pop-after-a-look).
 
 use crate::rig::{Barrier, Request, Rig, sleep, stay_silent};
+use scatterback_spec::BLOCKED_NOTICE;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
 
 #[test]
 fn a_waiter_that_is_refused_as_late_waits_on_in_its_place() {
@@ -46,6 +48,39 @@ fn a_node_is_told_that_a_waiter_has_blocked_before_it_was_sent_again() {
         assert_eq!(rig.seen("CLIENT WAITER 0 RESUMED").len(), 1);
         rig.connect().ask(fill, 1);
         assert!(worker.read(1).ends_with("job"));
+    }
+}
+
+/// The time for which a master has had it shows nothing, since that master may have been paused.
+#[test]
+fn after_a_failover_a_waiter_gets_wrongtype_only_if_it_had_never_blocked() {
+    for wait in ["BLPOP jobs 0", "XREAD BLOCK 0 STREAMS jobs 0"] {
+        for (has_blocked, held_ms) in [(true, 20), (false, 2500)] {
+            let (is_first, name) = (AtomicBool::new(true), &wait[..5]);
+            let rig = Rig::real(
+                |_| {},
+                move |it| {
+                    if it.command.contains(name) && is_first.swap(false, SeqCst) {
+                        if has_blocked {
+                            it.write(BLOCKED_NOTICE);
+                        }
+                        sleep(Duration::from_millis(held_ms));
+                        it.restart(&[it.node]);
+                    }
+                    None
+                },
+            );
+            let (mut worker, mut other) = (rig.connect(), rig.connect());
+            other.ask("SET jobs text", 1);
+            worker.ask(wait, 0);
+            rig.await_request(name, 1);
+            let expected = if has_blocked { "RESUMED" } else { "NOTICE" };
+            assert!(rig.seen("CLIENT WAITER")[0].command.ends_with("NOTICE"));
+            assert!(rig.seen("CLIENT WAITER")[1].command.contains(expected));
+            if !has_blocked {
+                assert!(worker.read(1).starts_with("-WRONGTYPE"));
+            }
+        }
     }
 }
 
