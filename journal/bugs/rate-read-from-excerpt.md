@@ -4,7 +4,7 @@
 
 **Found by** an independent test of an unreleased tree, bbd2ed73, from which the fix is taken.
 
-**How it showed.** Whatever came after a long run of spaces was ignored, so a wrong value could pass for a right one.
+**How it showed.** Whatever came after 128 bytes was ignored, so a wrong value could pass for a right one.
 
 **The cause.** The parser got the excerpt that is meant for error texts. **The fix** gives it the whole argument, and costs nothing.
 

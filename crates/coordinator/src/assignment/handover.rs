@@ -169,7 +169,8 @@ mod tests {
             epoch: moved.epoch,
             is_complete: false,
         };
-        store.propose_assignment(moved.slots, NodeId(2), AssignmentId(9), vec![source]);
+        let epoch = store.next_epoch();
+        store.propose_assignment(moved.slots, NodeId(2), epoch, vec![source]);
         store.propose_member(Member {
             trust: Trust {
                 shunned_for: Some(Fault::FallsSilent),

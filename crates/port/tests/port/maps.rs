@@ -118,7 +118,7 @@ fn the_disk_rate_takes_sizes() {
         );
     }
     rig.ask("CONFIG SET disk-rate 5MB");
-    let with_a_tail = format!("7MB{}x", "\t".repeat(200));
+    let with_a_tail = format!("{:0126}MBx", 7);
     let refused = [
         ("fast", "a size"),
         ("100", "a unit"),
