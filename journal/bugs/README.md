@@ -94,6 +94,8 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 
 ## Fixed
 
+- [convoy-word](convoy-word.md): A script ran six times if its own error began with `CONVOY`
+- [comma-in-a-time](comma-in-a-time.md): `60,000ms` was read as 60 ms
 - [large-trade-never-ends](large-trade-never-ends.md): A large request across slots never ended on a busy machine
 - [only-room-is-shunned](only-room-is-shunned.md): Slots waited although a shunned node had room for them
 - [rate-read-from-excerpt](rate-read-from-excerpt.md): `CONFIG SET disk-rate` read only the start of its value

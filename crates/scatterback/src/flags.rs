@@ -218,6 +218,9 @@ pub fn time(text: &str) -> Result<Duration, String> {
         "0" => "0s",
         text => text,
     };
+    if (text.as_bytes().windows(2)).any(|it| it[0].is_ascii_digit() && it[1] == b',') {
+        return Err("a comma in a number can be read in two ways: write 1500ms or 1.5s".into());
+    }
     (SpanParser::new().parse_span(text))
         .and_then(|span| span.to_duration(SpanRelativeTo::days_are_24_hours()))
         .and_then(Duration::try_from)

@@ -23,9 +23,10 @@ const NOT_CONFINED: &str = "ERR the script has had no effect, since it was wrong
 
 /// The codes by which a node or a proxy tells clients whether a request has had an effect, or makes
 /// them send it again. A script has run when it returns, so it may not use them.
-const RESERVED_CODES: [&str; 17] = [
+const RESERVED_CODES: [&str; 18] = [
     "ASK",
     "CLUSTERDOWN",
+    "CONVOY",
     "CROSSSLOT",
     "EXECABORT",
     "FORGOTTEN",

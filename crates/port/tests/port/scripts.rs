@@ -201,7 +201,7 @@ fn scripts_that_are_made_up_without_end_do_not_push_out_loaded_ones() {
 fn a_scripts_own_error_never_passes_for_a_refusal() {
     let mut rig = Rig::new();
     for code in
-        "MOVED ASK TRYAGAIN LOADING CLUSTERDOWN OOM UNAVAILABLE FORGOTTEN INDOUBT NOSCRIPT NOAUTH TORN"
+        "MOVED ASK TRYAGAIN LOADING CLUSTERDOWN OOM UNAVAILABLE FORGOTTEN INDOUBT NOSCRIPT NOAUTH TORN CONVOY"
             .split(' ')
     {
         for ending in [
