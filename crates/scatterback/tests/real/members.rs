@@ -173,6 +173,19 @@ impl Members {
         }
     }
 
+    /// The process has its new name before the kernel has closed the port of the program that it replaces.
+    pub fn await_etcds_port(&self, members: &[usize]) {
+        self.await_becoming_etcd(members);
+        for &member in members {
+            let child = self.children[member].as_ref().unwrap().id();
+            eventually("etcd has started a thread", || {
+                let threads = fs::read_dir(format!("/proc/{child}/task")).unwrap().count();
+                (threads > 1).then_some(()).ok_or(threads)
+            });
+        }
+        self.await_waiting(members);
+    }
+
     /// Starts these members, and returns once each has had a look at the others.
     pub fn spawn_and_let_look(&mut self, members: &[usize]) {
         for &member in members {

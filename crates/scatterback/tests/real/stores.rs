@@ -525,8 +525,7 @@ fn a_member_that_restarts_without_a_quorum_is_not_called_silent() {
     let mut members = Members::start();
     members.kill(&ALL);
     members.spawn(&[0, 1]);
-    members.await_becoming_etcd(&[0, 1]);
-    members.await_waiting(&[0, 1]);
+    members.await_etcds_port(&[0, 1]);
     let client = Etcd::new(members.addrs(&[0, 1, 2]), Timing::default(), None);
     let states = Vec::from_iter(client.surveyor().survey().iter().map(|it| it.state));
     let (waiting, silent) = (StoreMemberState::Waiting, StoreMemberState::Silent);
