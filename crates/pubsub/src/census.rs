@@ -92,7 +92,7 @@ impl Census {
         self.waiting_bytes += bytes;
         let inquiry = Inquiry {
             request,
-            unasked: totals.lacking.take().unwrap_or_default().polls,
+            unasked: totals.take_lacking().unwrap_or_default().polls,
             totals: std::mem::take(totals),
             rounds: BTreeSet::new(),
             bytes,

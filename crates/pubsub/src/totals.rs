@@ -20,15 +20,12 @@ pub struct Total {
     pub names: Option<Arc<BTreeSet<Name>>>,
 }
 
+/// Every connection has one, and few requests count anything.
 #[derive(Clone, Default)]
-pub struct Totals {
-    known: Option<Arc<Known>>,
-    /// A job hands back only this.
-    pub lacking: Option<Box<Lacking>>,
-}
+pub struct Totals(Option<Box<(Arc<Known>, Lacking)>>);
 
 #[derive(Clone, Default)]
-pub(crate) struct Known {
+struct Known {
     totals: BTreeMap<Poll, Total>,
     size: Size,
 }
@@ -51,14 +48,12 @@ pub struct TooMany;
 impl Totals {
     /// None if it has yet to be found out.
     pub fn ask(&mut self, poll: Poll) -> Result<Option<Total>, TooMany> {
-        let known = self.known.as_deref();
-        if let Some(total) = known.and_then(|it| it.totals.get(&poll)) {
+        let (known, lacking) = &mut **self.0.get_or_insert_default();
+        if let Some(total) = known.totals.get(&poll) {
             return Ok(Some(total.clone()));
         }
-        let lacking = self.lacking.get_or_insert_default();
         if !lacking.polls.contains(&poll) {
-            let (had, size) = (known.map(|it| it.size), lacking.size.with(&poll));
-            let had = had.unwrap_or_default();
+            let (had, size) = (known.size, lacking.size.with(&poll));
             if had.bytes + size.bytes > BYTES_MAX || had.lists + size.lists > LISTS_MAX {
                 return Err(TooMany);
             }
@@ -68,14 +63,22 @@ impl Totals {
         Ok(None)
     }
 
+    /// A job hands back only this.
+    pub fn take_lacking(&mut self) -> Option<Lacking> {
+        self.0.as_mut().map(|it| std::mem::take(&mut it.1))
+    }
+
+    pub fn set_lacking(&mut self, lacking: Lacking) {
+        self.0.get_or_insert_default().1 = lacking;
+    }
+
     pub(crate) fn bytes(&self) -> usize {
-        self.known.as_ref().map_or(0, |it| it.size.bytes)
-            + self.lacking.as_ref().map_or(0, |it| it.size.bytes)
+        (self.0.as_ref()).map_or(0, |it| it.0.size.bytes + it.1.size.bytes)
     }
 
     /// Returns the bytes that its names take.
     pub(crate) fn learn(&mut self, poll: Poll, mut total: Total) -> usize {
-        let known = Arc::make_mut(self.known.get_or_insert_default());
+        let known = Arc::make_mut(&mut self.0.get_or_insert_default().0);
         if known.totals.contains_key(&poll) {
             return 0;
         }

@@ -40,7 +40,9 @@ mod tests {
                 assert_eq!(flags::time(text), Ok(expected), "{text}");
             }
         }
-        for text in "|10|s|-1s|1s ago|10M|1month|1y|60,000ms|1,440m|1,5s|99999999999999999999s".split('|') {
+        for text in
+            "|10|s|-1s|1s ago|10M|1month|1y|60,000ms|1,440m|1,5s|99999999999999999999s".split('|')
+        {
             assert!(flags::time(text).is_err(), "{text}");
         }
     }

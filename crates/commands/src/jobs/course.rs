@@ -466,7 +466,9 @@ impl Job {
         let mut outcome = request.on_slot(self.slot, |call| {
             receipts::run_once(call, id, |call| {
                 is_adopted = true;
-                call.totals.lacking = finished.output.lacking.take();
+                if let Some(lacking) = finished.output.lacking.take() {
+                    call.totals.set_lacking(lacking);
+                }
                 finished.stand_in(call)
             })
         });

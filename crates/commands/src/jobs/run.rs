@@ -83,7 +83,7 @@ pub struct Output {
     pub named: Named,
     pub stats: Stats,
     /// The counts of subscribers for which it must run again.
-    pub lacking: Option<Box<crate::pubsub::Lacking>>,
+    pub lacking: Option<crate::pubsub::Lacking>,
 }
 
 impl<T> Reach<'_, T> {
@@ -188,7 +188,7 @@ impl Brief {
             publications,
             named,
             stats,
-            lacking: totals.lacking,
+            lacking: totals.take_lacking(),
         };
         Report {
             plan,
