@@ -108,3 +108,36 @@ impl Crowds {
         self.0.lock().expect("nothing panics under this lock")
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "it goes to the crowd's home")]
+    fn known_bug_a_value_that_is_the_name_of_a_hot_key_sends_its_request_to_that_keys_home() {
+        let (crowds, own, home) = (Crowds::default(), Slot::of(b"ada"), Slot::of(b"guild"));
+        let payment = [Command::from_words(&[
+            &b"MSET"[..],
+            b"ada",
+            b"1",
+            b"guild",
+            b"2",
+        ])];
+        let key = checksum(b"guild");
+        let refusal = Error::Server(Crowd { home, key }.refusal());
+        crowds.reroute(crowds.route(own, &payment), &payment, &refusal);
+        assert_eq!(crowds.route(own, &payment).home, home);
+        let other = [Command::from_words(&[
+            &b"MSET"[..],
+            b"ada",
+            b"guild",
+            b"bob",
+            b"guild",
+        ])];
+        assert!(
+            crowds.route(own, &other).home == own,
+            "it goes to the crowd's home"
+        );
+    }
+}

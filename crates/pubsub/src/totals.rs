@@ -42,7 +42,7 @@ struct Size {
     lists: usize,
 }
 
-/// The request has asked for more than [`BYTES_MAX`] or [`LISTS_MAX`].
+/// The request has asked for more counts or lists than one may.
 pub struct TooMany;
 
 impl Totals {

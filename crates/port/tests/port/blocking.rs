@@ -289,7 +289,7 @@ fn a_proxys_wait_for_an_element_breaks_no_watch() {
 }
 
 /// A proxy's client sends this on a link of its own.
-fn wait_at(rig: &mut Rig, proxy: u64, link: usize, take: &str) {
+pub fn wait_at(rig: &mut Rig, proxy: u64, link: usize, take: &str) {
     let stamp = Stamp {
         seen: Time::NEVER,
         writer: proxy << 48 | link as u64,

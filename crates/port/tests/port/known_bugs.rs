@@ -2,6 +2,7 @@
 
 use crate::holding::{refuse_a_loader, restore};
 use crate::rig::{Rig, START_MS, encode};
+use scatterback_protocol::machine::{ClientId, ClientPort};
 
 #[test]
 #[should_panic(expected = "the healthy key has waited for over a second")]
@@ -92,4 +93,116 @@ fn known_bug_two_of_the_largest_members_cannot_share_a_score_and_all_but_one_byt
     let reply = add("a", "0", 'y');
     assert!(reply == ":1" || reply.contains("too large"), "{reply}");
     assert_eq!(reply, ":1", "a member within the limit is refused");
+}
+
+#[test]
+#[should_panic(expected = "the later client has the offered job")]
+fn known_bug_a_later_pop_of_two_lists_takes_the_job_that_was_offered_to_an_earlier_one() {
+    let mut rig = Rig::new();
+    crate::blocking::wait_at(&mut rig, 1, 1, "BLPOP q 0");
+    rig.ask("RPUSH {q}2 bulk");
+    let replies = rig.ask("RPUSH q urgent;BLPOP q {q}2 0");
+    assert!(rig.read(1).starts_with("-LATE"));
+    assert!(replies.ends_with("bulk") || replies.ends_with("urgent"));
+    assert!(
+        replies.ends_with("bulk"),
+        "the later client has the offered job"
+    );
+}
+
+fn fill_memory(rig: &mut Rig) {
+    let grown = rig.host.log.grown_bytes();
+    rig.host.log.set_grown_bytes_max(grown);
+    assert!(rig.ask("SET new 1").starts_with("-OOM"));
+}
+
+#[test]
+#[should_panic(expected = "-OOM")]
+fn known_bug_full_memory_refuses_a_payment_across_slots() {
+    let mut rig = Rig::new();
+    rig.ask("SET a 50;SET b 50");
+    fill_memory(&mut rig);
+    let reply = rig.ask_patiently("ACROSS 15495 CALL MSET a 20 b 80");
+    assert!(reply == "+OK", "{reply}");
+}
+
+#[test]
+#[should_panic(expected = "-OOM")]
+fn known_bug_full_memory_refuses_to_move_a_job_between_large_lists() {
+    let mut rig = Rig::new();
+    (0..2000).for_each(|it| drop(rig.ask(&format!("RPUSH q {it:040}"))));
+    (0..2000).for_each(|it| drop(rig.ask(&format!("RPUSH {{q}}2 {it:040}"))));
+    fill_memory(&mut rig);
+    let replies = rig.ask(&["LMOVE q {q}2 LEFT RIGHT"; 20].join(";"));
+    assert!(replies.matches("$40").count() >= 18, "{replies}");
+}
+
+/// The write of field `a` was held up at a proxy, and its client has gone.
+#[test]
+#[should_panic(expected = "-LATE")]
+fn known_bug_after_a_failover_an_unread_write_gives_way_to_one_of_another_field() {
+    let rig = &mut crate::late::rig();
+    rig.ask("HSET h c 0");
+    let stamp = crate::late::expiring_stamp(rig);
+    rig.ask("HSET h b 2");
+    rig.recover();
+    let reply = crate::late::forward(rig, 1, stamp, "CLIENT NO-HOLD ON;HSET h a 1");
+    assert!(reply.ends_with(":1"), "{reply}");
+}
+
+/// Those in line are about to give up, and would then ask again. So if the oldest go first, nobody is ever answered.
+#[test]
+#[should_panic(expected = "the newest request waits behind all others")]
+fn known_bug_long_requests_are_served_oldest_first_in_an_overload() {
+    let mut rig = crate::jobs::rig();
+    let request = encode(&["EVAL_RO", "for i = 1, 2e6 do end", "0"]);
+    for client in 4..204 {
+        rig.clients.open(ClientId(client));
+        rig.send_bytes(client, &request);
+    }
+    (0..120).for_each(|_| rig.wait_ms(1));
+    assert!(rig.read(4) == "$-1" && rig.read(100).is_empty());
+    rig.send_bytes(0, &request);
+    (0..50).for_each(|_| rig.wait_ms(1));
+    assert!(
+        !rig.read(0).is_empty(),
+        "the newest request waits behind all others"
+    );
+}
+
+/// They arrive side by side, and one at a time would fit.
+#[test]
+#[should_panic(expected = "an upload was closed")]
+fn known_bug_large_writes_that_arrive_together_evict_each_other() {
+    let mut rig = Rig::with(scatterback_commands::Config {
+        buffer_bytes_max: 8 << 20,
+        ..Default::default()
+    });
+    let request = encode(&["SET", "k", &"v".repeat(3 << 20)]);
+    let mut rests = [&request[..]; 4];
+    for _ in 0..1000 {
+        for (client, rest) in rests.iter_mut().enumerate() {
+            assert!(!rig.is_closed(client), "an upload was closed");
+            if !rest.is_empty() && rig.clients.wants_input(ClientId(client)) {
+                rig.send_bytes(client, rest.split_off(..rest.len().min(64 << 10)).unwrap());
+            }
+        }
+        rig.wait_ms(1);
+        rig.save();
+    }
+    (0..4).for_each(|client| assert_eq!(rig.read(client), "+OK"));
+}
+
+#[test]
+#[should_panic(expected = "the write is still waiting")]
+fn known_bug_a_readers_endless_script_keeps_writers_from_its_keys() {
+    let mut rig = crate::jobs::rig();
+    rig.ask("SET k 1");
+    let script = "redis.call('GET', KEYS[1]) while true do end";
+    rig.send_bytes(1, &encode(&["EVAL_RO", script, "1", "k"]));
+    rig.wait_ms(10);
+    rig.send(2, "SET k 2");
+    rig.wait_ms(2500);
+    rig.save();
+    assert!(rig.read(2) == "+OK", "the write is still waiting");
 }

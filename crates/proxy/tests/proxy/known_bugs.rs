@@ -19,3 +19,22 @@ fn known_bug_a_write_across_slots_within_its_own_once_stays_in_doubt_on_full_mem
     let reply = (rig.connect()).ask(&format!("ONCE me 1 0 {sent_ms} MSET a 1 b 2"), 1);
     assert!(reply == "-OOM full", "the write was not settled: {reply}");
 }
+
+/// The nodes have the message when they answer its publisher, and it is still on its way to the subscriber's proxy.
+#[test]
+#[should_panic(expected = "the message is dropped")]
+fn known_bug_unsubscribe_drops_a_confirmed_message_that_is_on_its_way() {
+    let rig = crate::rig::Rig::new(1, |_| None);
+    let mut subscriber = rig.connect();
+    subscriber.ask("SUBSCRIBE news", 1);
+    let feed = rig.await_request("subscribe news", 0);
+    let message = b">3\r\n+message\r\n+news\r\n+hello\r\n";
+    feed.write(&message[..10]);
+    subscriber.ask("UNSUBSCRIBE", 0);
+    crate::rig::sleep(std::time::Duration::from_millis(10));
+    feed.write(&message[10..]);
+    assert!(
+        subscriber.read(1).contains("hello"),
+        "the message is dropped"
+    );
+}
