@@ -61,14 +61,24 @@ impl Valkey {
 
     /// Returns when that has this one's data.
     pub fn add_replica(&self) -> Valkey {
-        let settings = format!("--replicaof 127.0.0.1 {}", self.addr.port());
+        let settings = format!(
+            "--enable-debug-command yes --replicaof 127.0.0.1 {}",
+            self.addr.port()
+        );
         let mut replica = Valkey::start_with(None, &settings);
         replica.await_info("master_link_status:up");
         replica
     }
 
+    pub fn await_answer(&mut self, name: &str, word: &str, text: &str) {
+        eventually(text, || {
+            let answer: String = cmd(name).arg(word).query(&mut self.connection).unwrap();
+            answer.contains(text).then_some(()).ok_or(answer)
+        });
+    }
+
     pub fn await_info(&mut self, text: &str) {
-        await_answer(self, "INFO", "everything", text);
+        self.await_answer("INFO", "everything", text);
     }
 
     pub fn signal(&self, signal: Signal) {
@@ -127,15 +137,10 @@ impl ValkeyCluster {
         }
         let replicate = format!("CLUSTER REPLICATE {}", id(&mut nodes[2]));
         say(&mut nodes[3].connection, &replicate);
-        await_answer(
-            &mut nodes[3],
-            "INFO",
-            "replication",
-            "master_link_status:up",
-        );
+        nodes[3].await_answer("INFO", "replication", "master_link_status:up");
         nodes
             .iter_mut()
-            .for_each(|it| await_answer(it, "CLUSTER", "INFO", "cluster_state:ok"));
+            .for_each(|it| it.await_answer("CLUSTER", "INFO", "cluster_state:ok"));
         ValkeyCluster { nodes }
     }
 
@@ -153,7 +158,7 @@ impl ValkeyCluster {
     pub fn kill_last_master(&mut self) {
         self.nodes[2].kill();
         self.nodes.swap(2, 3);
-        await_answer(&mut self.nodes[2], "INFO", "replication", "role:master");
+        self.nodes[2].await_answer("INFO", "replication", "role:master");
     }
 
     /// Moves a slot key by key, as `valkey-cli --cluster reshard` does. `before_end` runs when all keys have gone.
@@ -187,11 +192,4 @@ pub fn id(node: &mut Valkey) -> String {
         .arg("MYID")
         .query(&mut node.connection)
         .unwrap()
-}
-
-fn await_answer(node: &mut Valkey, name: &str, word: &str, text: &str) {
-    eventually(text, || {
-        let answer: String = cmd(name).arg(word).query(&mut node.connection).unwrap();
-        answer.contains(text).then_some(()).ok_or(answer)
-    });
 }

@@ -138,11 +138,13 @@ fn a_server_that_misses_the_undoing_of_a_switch_is_opened_when_it_is_back() {
     scene.ask(3, "stop");
     scene.source.signal(Signal::STOP);
     scene.withdraw();
-    running.await_saying("Undoing a switch");
+    running.await_saying("refuse writes");
     await_no_fence(&mut replica);
-    drop(running);
+    let stage = format!("HEXISTS {0} {1}-{1}", own_key("stages"), Slot::of(b"a"));
+    eventually("the rest is undone", || {
+        (!scene.query::<bool>(&stage)).then_some(()).ok_or(())
+    });
     scene.source.signal(Signal::CONT);
-    let _running = scene.begin("");
     await_no_fence(&mut scene.source);
     succeed(&mut scene.follow("--switch"));
 }

@@ -3,8 +3,10 @@
 mod choices;
 mod fences;
 mod guards;
+mod relays;
 mod running;
 mod scene;
+mod storm;
 mod switching;
 
 use crate::harness::eventually;

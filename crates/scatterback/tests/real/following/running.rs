@@ -45,13 +45,26 @@ impl Running {
 
     /// Returns all that it has said.
     #[track_caller]
-    pub fn await_end(mut self, code: i32, text: &str) -> String {
+    pub fn await_end(self, code: i32, text: &str) -> String {
+        let (found, said) = self.await_exit();
+        assert!(found == Some(code) && said.contains(text), "{said}");
+        said
+    }
+
+    /// Returns its code, and all that it has said.
+    #[track_caller]
+    pub fn await_exit(mut self) -> (Option<i32>, String) {
         let status = eventually("the tool ends", || {
             self.process.try_wait().unwrap().ok_or_else(|| self.said())
         });
-        let said = self.said();
-        assert!(status.code() == Some(code) && said.contains(text), "{said}");
-        said
+        (status.code(), self.said())
+    }
+
+    /// It need not have been stopped, or be alive.
+    pub fn wake(&mut self) {
+        if self.process.try_wait().unwrap().is_none() {
+            self.signal(Signal::CONT);
+        }
     }
 
     pub fn signal(&self, signal: Signal) {
