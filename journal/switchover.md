@@ -46,8 +46,15 @@ A replica that `follow` has never seen, or cannot reach, is not fenced.
 
 [It](../testing/model/src/switches.rs) runs two real machines against one record and two servers. Each of its eleven planted flaws has a counterexample.
 
+## The storm
+
+[It](../crates/scatterback/tests/real/following/storm.rs) makes nine switches in a row from a lone server, and nine from a cluster, under load. A relay holds one request of each, from the comparison to the proof, while a fault strikes.
+To hold a request puts the fault at the same step on any machine, which a random delay does not. It never asks that a switch survive its fault, only what must hold either way.
+In 2 of its first 14 runs, a stalled process woke after the switch and wrote its answer to an old request into the cluster. That key was ours and would have expired, but no script had checked the write. The model has no answers, so it could not have shown that.
+
 ## Wrong guesses
 
 - We first meant `--promote` to refuse a slot that had migrated. That names the loss and keeps it. Asking the master before each deletion keeps the keys instead.
 - `CLIENT PAUSE 0` looked like a check without effect. Redis cancels its atomic migrations at any pause.
+- Claiming all slots takes about a second longer than before, on two cores. Eight scripts at once were no faster than one after another.
 - Fields that had expired at the source were first to be deleted from the copy, which is how hashes had lost their lifetimes.

@@ -109,7 +109,10 @@ async fn as_owner(
     let script = on_record(script, keys).arg(owner_field(claim.slots));
     let script = (words.iter()).fold(script.arg(claim.name.to_string()), Command::arg);
     match target.call(script).await? {
-        Reply::Nil => Err(Denial::TakenOver.into()),
+        Reply::Nil => {
+            let denial = read(target).await?.ensure_owner(claim).err();
+            Err(denial.unwrap_or(Denial::TakenOver).into())
+        }
         reply => Ok(reply),
     }
 }
@@ -135,17 +138,18 @@ pub(super) async fn claim_slots(
     Ok(positions)
 }
 
-/// `verb` is `SADD` or `SREM`.
-pub async fn note_library(
+/// Runs a command on one of our own keys, if the claim still holds. Its reply must not be nil.
+pub async fn write(
     target: &Store,
     claim: Claim,
-    verb: &str,
-    name: &[u8],
+    (name, key): (&str, String),
+    rest: &[&[u8]],
 ) -> anyhow::Result<()> {
-    let script = provided!("return redis.call(ARGV[3], KEYS[2], ARGV[4])");
-    let keys = [libraries_key()];
-    as_owner(target, claim, (script, &keys), &[verb.as_bytes(), name]).await?;
-    Ok(())
+    let script = provided!("return redis.call(ARGV[3], KEYS[2], unpack(ARGV, 4))");
+    let words = [&[name.as_bytes()], rest].concat();
+    as_owner(target, claim, (script, &[key]), &words)
+        .await
+        .map(drop)
 }
 
 /// Removes what a copy that is done has left in the target, and nothing of a later one.

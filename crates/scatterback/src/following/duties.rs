@@ -46,7 +46,7 @@ impl<'m, 'f> Duties<'m, 'f> {
         machine: &'m mut Machine,
         fences: &'m mut Fences,
     ) -> anyhow::Result<End> {
-        let (target, slots) = (masters.writer.store(), masters.writer.slots());
+        let (target, claim) = (masters.writer.store(), masters.writer.claim());
         let mut duties = Duties {
             masters,
             machine,
@@ -59,7 +59,7 @@ impl<'m, 'f> Duties<'m, 'f> {
         let (mut answered, mut lift_at) = (None, Instant::now());
         let read = async || {
             let request = Request::read(target).await?;
-            anyhow::Ok(request.filter(|it| it.slots.overlaps(slots)))
+            anyhow::Ok(request.filter(|it| it.slots.overlaps(claim.slots)))
         };
         loop {
             let request = read().await?;
@@ -98,14 +98,14 @@ impl<'m, 'f> Duties<'m, 'f> {
                 (Ok(_), Some(until_ms)) if request.task == Task::Stop => {
                     return Ok(End::Stopped { request, until_ms });
                 }
-                (Ok(counts), _) => request.answer(target, slots, Answer::Done(counts)).await?,
+                (Ok(counts), _) => request.answer(target, claim, Answer::Done(counts)).await?,
                 (Err(error), Some(_)) => {
                     return Ok(End::GivenUp(Some(request), format!("{error:#}")));
                 }
                 (Err(error), None) => {
                     let why = format!("{error:#}");
                     tracing::warn!("a request has failed: {why}");
-                    request.answer(target, slots, Answer::Failed(why)).await?;
+                    request.answer(target, claim, Answer::Failed(why)).await?;
                 }
             }
         }
@@ -215,7 +215,7 @@ impl<'m, 'f> Duties<'m, 'f> {
 
 /// Shows the request's author that it is being worked on. It returns the request's outcome if that is withdrawn.
 async fn beat(masters: &Masters<'_>, request: Request) -> anyhow::Result<anyhow::Result<Counts>> {
-    let (target, slots) = (masters.writer.store(), masters.writer.slots());
+    let (target, claim) = (masters.writer.store(), masters.writer.claim());
     let mut beats = 0;
     loop {
         sleep(BEAT).await;
@@ -226,6 +226,6 @@ async fn beat(masters: &Masters<'_>, request: Request) -> anyhow::Result<anyhow:
         }
         beats += 1;
         let working = Answer::Working(beats, masters.progress());
-        request.answer(target, slots, working).await?;
+        request.answer(target, claim, working).await?;
     }
 }

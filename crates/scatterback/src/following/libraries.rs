@@ -102,7 +102,7 @@ pub async fn apply(
                 "the cluster has another library named {}. With --replace, it is overwritten",
                 name.escape_ascii()
             );
-            record::note_library(target, writer.claim(), "SADD", name).await?;
+            note(writer, "SADD", name).await?;
         }
     }
     // They go in one step, since a function may have moved from one to another.
@@ -143,12 +143,22 @@ async fn own_names(target: &Store) -> anyhow::Result<Vec<Vec<u8>>> {
         .collect())
 }
 
+async fn note(writer: &Writer, verb: &str, name: &[u8]) -> anyhow::Result<()> {
+    record::write(
+        writer.store(),
+        writer.claim(),
+        (verb, record::libraries_key()),
+        &[name],
+    )
+    .await
+}
+
 async fn delete(writer: &Writer, name: &[u8]) -> anyhow::Result<()> {
     match change_as_owner(writer, &[b"DELETE", name]).await? {
         Some(why) if !why.contains("not found") => {
             bail!("cannot delete the library {}: {why}", quoted(name))
         }
-        _ => record::note_library(writer.store(), writer.claim(), "SREM", name).await,
+        _ => note(writer, "SREM", name).await,
     }
 }
 

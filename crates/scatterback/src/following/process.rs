@@ -146,7 +146,7 @@ impl Process<'_> {
         (self.claim, self.stage) = (claim, record.stage(claim.slots)?);
         if let Some(End::GivenUp(Some(request), why)) = self.end.take() {
             request
-                .answer(self.target, claim.slots, Answer::Failed(why))
+                .answer(self.target, claim, Answer::Failed(why))
                 .await?;
         }
         Ok(Outcome::Taken(self.stage))
@@ -181,7 +181,7 @@ impl Process<'_> {
             .edit(Edit::Stage(Some(Stage::Stopped { until_ms, attempt })))
             .await?;
         let done = Answer::Done(Counts::default());
-        request.answer(self.target, writer.slots(), done).await?;
+        request.answer(self.target, writer.claim(), done).await?;
         while Request::read(self.target).await? == Some(request) {
             sleep(QUICK_LOOK).await;
         }

@@ -1,11 +1,12 @@
 //! How `--compare` and `--switch` ask the processes that follow. They meet in two keys of the target, so they may be on
 //! any machines, and one request reaches the processes of all slots.
 
-use crate::copying::{Meter, Store, own_key};
+use crate::copying::{Meter, Store, own_key, record};
 use crate::snapshots::take::slot_range;
 use anyhow::{Context, bail, ensure};
 use scatterback_client::{Command, Slot};
 use scatterback_protocol::SlotRange;
+use scatterback_switchover::Claim;
 use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
@@ -107,24 +108,19 @@ impl Request {
         })
     }
 
-    /// For the process that has these slots.
-    pub async fn answer(
-        self,
-        target: &Store,
-        slots: SlotRange,
-        answer: Answer,
-    ) -> anyhow::Result<()> {
+    /// For the owner of some slots. It fails once that has been taken over.
+    pub async fn answer(self, target: &Store, claim: Claim, answer: Answer) -> anyhow::Result<()> {
         let answer = match answer {
             Answer::Working(beat, note) => format!("working {beat} {note}"),
             Answer::Done(it) => format!("done {} {}", it.compared, it.outlined),
             Answer::Failed(why) => format!("failed {why}"),
         };
-        let set = Command::write("HSETEX", answers_key())
-            .arg("EX")
-            .number(600);
-        let set = set.arg("FIELDS").number(1).arg(slots.to_string());
-        let answer = format!("{} {} {answer}", self.author, self.number);
-        Ok(target.call(set.arg(answer)).await.map(drop)?)
+        let (slots, answer) = (
+            claim.slots.to_string(),
+            format!("{} {} {answer}", self.author, self.number),
+        );
+        let words = ["EX", "600", "FIELDS", "1", &slots, &answer].map(str::as_bytes);
+        record::write(target, claim, ("HSETEX", answers_key()), &words).await
     }
 
     fn parse_answer(self, text: &str) -> Option<Answer> {
