@@ -8,7 +8,7 @@
 
 **The cause.** The guard knew the copy's history only from the positions, which both of those forget.
 
-**The fix.** The rule `no-guess-deletes-the-copy`. The record has each slot's origin, and a slot without one is guarded too. The guard also covers slots that a master has gained, if over 100 of their keys would go.
+**The fix.** The rule `no-guess-deletes-the-copy`. The record has each slot's origin, and a slot without one is guarded too. The guard also covers slots that a master has gained, if over 100 of their keys would go. The first version took a new master's first slot for a whole source, and would have stopped if its one key had expired meanwhile.
 
 **The cost.** None.
 

@@ -10,6 +10,6 @@
 
 **The fix.** The rule `the-source-chooses`. The command is applied, its result is *doubtful*, and so is each key that a later command names together with a doubtful one. They are read back and replaced. To imitate the source's `qsort` would have tied us to its C library.
 
-**The cost.** One `DUMP` of each such result. Doubts are only in memory, so one that `follow` dies with stays until the next comparison, which each switch makes and `--promote` cannot.
+**The cost.** One `DUMP` of each such result. A slot's position says whether it has doubts, but not which. So after a crash all its keys are read back, and `--promote`, which cannot do that, names it.
 
-**Tested by** `stored_results_have_the_sources_order_of_ties_and_so_has_what_is_made_of_them` and `a_key_that_differs_is_named_and_copied_anew_unless_it_may_be_someone_elses`.
+**Tested by** `stored_results_have_the_sources_order_of_ties_and_so_has_what_is_made_of_them`, `a_result_that_a_process_could_not_read_back_is_read_by_the_next_or_named_by_a_promotion` and `a_key_that_differs_is_named_and_copied_anew_unless_it_may_be_someone_elses`.

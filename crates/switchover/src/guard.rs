@@ -10,7 +10,7 @@ pub struct Replacement {
     /// How many keys the copy has in them, and the snapshot.
     pub kept: u64,
     pub offered: u64,
-    /// They are all of the master's slots.
+    /// They are all of the master's slots, and no other master has the rest of what they came from.
     pub is_all: bool,
     /// They are known to have come from another address, and from no history that this one goes on from.
     pub is_stranger: bool,

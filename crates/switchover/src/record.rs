@@ -128,6 +128,7 @@ impl Record {
             Edit::Resign => drop(self.tickets.remove(&name)),
             Edit::Take { before, promotes } => self.take(claim, before, promotes)?,
             Edit::Forget if self.stages.get(&slots) == Some(&Stage::Done) => {
+                self.finish(slots);
                 self.stages.remove(&slots);
                 self.remove_origins(|it| slots.contains(it));
             }

@@ -6,6 +6,7 @@
 
 use super::effects::Write;
 use super::masters::Masters;
+use super::position::IN_DOUBT;
 use super::session::Session;
 use crate::copying::essence::Depth;
 use crate::copying::{Writer, hold, items};
@@ -135,6 +136,37 @@ impl Doubts {
             .range((slot, Vec::new())..)
             .take_while(|it| it.0.0 == slot);
         within.map(|it| it.0.1.clone()).collect()
+    }
+
+    /// Lets the position of these slots say whether they have any, since a doubt must outlive this process.
+    pub fn mark(&self, position: String, slots: &[Slot]) -> String {
+        match !self.is_empty() && slots.iter().any(|&it| self.has_any_in(it)) {
+            true => position + IN_DOUBT,
+            false => position,
+        }
+    }
+
+    /// An earlier process has not said which keys it doubted, so that goes for all of their slots.
+    pub async fn inherit(&self, writer: &Writer, slots: &[Slot]) -> anyhow::Result<()> {
+        let is_unknown =
+            |it: &Slot| writer.position(*it).ends_with(IN_DOUBT) && !self.has_any_in(*it);
+        let slots = Vec::from_iter(slots.iter().copied().filter(is_unknown));
+        let listing = writer.store().listing().await?;
+        for slot in slots {
+            // Those of someone else would be deleted, since the source lacks them.
+            let keys = listing.keys(slot).await?;
+            if keys.len() as i64 <= writer.own_keys(&[slot]).await? {
+                keys.iter().for_each(|it| self.add(it, Doubt::Key));
+            }
+        }
+        Ok(())
+    }
+
+    fn has_any_in(&self, slot: Slot) -> bool {
+        let keys = self.keys.borrow();
+        keys.range((slot, Vec::new())..)
+            .next()
+            .is_some_and(|it| it.0.0 == slot)
     }
 
     /// The slots are sorted.
@@ -267,6 +299,10 @@ async fn mend_group(
     let questions = group.iter().flat_map(|(key, doubt)| doubt.questions(key));
     let turn = at_source.acquire().await?;
     let read = session.read(&group[0].0, questions.collect()).await;
+    if read.is_err() {
+        // The process ends, and the next one should find the command saved and its doubt marked.
+        writer.flush().await?;
+    }
     let Some((replies, offset, stop)) = read.with_context(|| failure(&group[0].0))? else {
         return Ok(false);
     };
@@ -282,12 +318,17 @@ async fn mend_group(
         }
         let commands =
             (doubt.remedy(key, &mut replies, follower.sizes)).with_context(|| failure(key))?;
-        if !commands.is_empty() {
-            writer
-                .write_to(slot, commands, &writer.position(slot))
-                .await?;
-        }
         follower.doubts.remove(key, doubt);
+        let old = writer.position(slot);
+        let new = follower
+            .doubts
+            .mark(old.trim_end_matches(IN_DOUBT).into(), &[slot]);
+        if !commands.is_empty() || new != old {
+            // It may wait for room, and the key must count as doubtful until it has been handed over.
+            follower.doubts.add(key, doubt.clone());
+            writer.write_to(slot, commands, &new).await?;
+            follower.doubts.remove(key, doubt);
+        }
     }
     Ok(true)
 }

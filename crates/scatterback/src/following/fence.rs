@@ -280,7 +280,11 @@ pub async fn ensure_not_switched_from(
 ) -> anyhow::Result<()> {
     let was_on_record = record::read(target).await?.may_have_fenced(server);
     let value = match setting(&mut follower.dial(server).await?, SETTING).await {
-        Err(error) if error.is::<Passing>() => return Err(error),
+        Err(error)
+            if error.is::<Passing>() && !error.root_cause().to_string().starts_with("ERR") =>
+        {
+            return Err(error);
+        }
         // If our user may not read it, it could not have changed it.
         value => value.unwrap_or(0),
     };

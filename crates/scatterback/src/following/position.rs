@@ -6,6 +6,9 @@ use std::collections::BTreeMap;
 /// In place of a position: the slot has what the source had at some time, but no stream goes on from there.
 pub const LEFT_BEHIND: &str = "behind";
 
+/// After a position: some of the slot's keys have yet to be read back from the source.
+pub const IN_DOUBT: &str = " doubtful";
+
 /// A place between two changes of a stream.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Point {

@@ -3,7 +3,7 @@
 use super::duties::{Duties, End};
 use super::fence::Fences;
 use super::masters::Masters;
-use super::position::LEFT_BEHIND;
+use super::position::{IN_DOUBT, LEFT_BEHIND};
 use super::requests::{Answer, Counts, QUICK_LOOK, Request};
 use super::{Flags, Follower, doubts, libraries};
 use crate::copying::deadlines::{Retiming, retime_all};
@@ -260,6 +260,17 @@ impl Process<'_> {
         if !behind.is_empty() {
             tracing::warn!(
                 "the slots {behind} lack the source's writes since they began to migrate, or since `scatterback follow` stopped at a command"
+            );
+        }
+        let doubtful = runs_text(
+            writer
+                .slots()
+                .iter()
+                .filter(|&it| writer.position(it).ends_with(IN_DOUBT)),
+        );
+        if !doubtful.is_empty() {
+            tracing::warn!(
+                "in the slots {doubtful}, the last results of sorts, searches or renewals of fields may not be the source's"
             );
         }
         writer.edit(Edit::Stage(Some(Stage::Promoting))).await?;

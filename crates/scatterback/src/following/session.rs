@@ -16,6 +16,7 @@ use scatterback_rdb::file::Record;
 use scatterback_switchover::guard::Replacement;
 use scatterback_switchover::{Edit, Origin};
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -106,6 +107,7 @@ impl Session<'_> {
         }
         self.leave_behind(&leaving).await?;
         self.writer.edit(Edit::Origin(&origin, &followed)).await?;
+        follower.doubts.inherit(self.writer, &followed).await?;
         let start = start.or(copied).expect("it has resumed or copied");
         let applier = Applier::begin(self, &origin.history, start, points).await?;
         tokio::select! {
@@ -289,7 +291,14 @@ impl Session<'_> {
         let foreign = Vec::from_iter(slots.iter().copied().filter(is_foreign));
         let is_all =
             |it: &Slot| foreign.binary_search(it).is_ok() || self.departures.is_leaving(*it);
-        let is_all = self.slots.iter().all(is_all);
+        let earlier = BTreeSet::from_iter(foreign.iter().filter_map(|&it| record.origin_of(it)));
+        let mut siblings = earlier
+            .iter()
+            .flat_map(|&it| &record.origins[it])
+            .flat_map(|it| it.iter());
+        let is_elsewhere =
+            |it| self.follower.slots.contains(it) && self.slots.binary_search(&it).is_err();
+        let is_all = self.slots.iter().all(is_all) && !siblings.any(is_elsewhere);
         let is_stranger = |it: &Origin| {
             it.address != new.address
                 && history
@@ -297,10 +306,6 @@ impl Session<'_> {
                     .as_ref()
                     .is_none_or(|parent| parent.0 != it.history)
         };
-        let mut origins = foreign
-            .iter()
-            .filter_map(|&it| record.origin_of(it))
-            .peekable();
         let replacement = Replacement {
             kept: self.writer.own_keys(&foreign).await?.max(0) as u64,
             offered: foreign
@@ -308,7 +313,7 @@ impl Session<'_> {
                 .filter_map(|it| survey.slot_keys.get(it))
                 .sum(),
             is_all,
-            is_stranger: is_all && origins.peek().is_some() && origins.all(is_stranger),
+            is_stranger: is_all && !earlier.is_empty() && earlier.into_iter().all(is_stranger),
         };
         Ok(replacement.judge()?)
     }

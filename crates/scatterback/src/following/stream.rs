@@ -257,10 +257,11 @@ impl<'s> Applier<'s> {
         let follower = self.session.follower;
         follower.commands.update(|it| it + writes.len() as u64);
         writes.iter().for_each(|it| follower.doubts.note(it));
+        let position = follower.doubts.mark(self.position.text(), &slots);
         let change = Change {
             slots,
             commands: writes.into_iter().map(|it| it.command).collect(),
-            position: self.position.text(),
+            position,
         };
         self.session.writer.write(change).await
     }
@@ -304,10 +305,8 @@ impl<'s> Applier<'s> {
             own,
             ..self.position
         };
-        self.session
-            .writer
-            .write_to(slot, Vec::new(), &position.text())
-            .await
+        let text = self.session.follower.doubts.mark(position.text(), &[slot]);
+        self.session.writer.write_to(slot, Vec::new(), &text).await
     }
 
     /// Without positions, the next run takes a snapshot and does not meet this command again.

@@ -2,8 +2,10 @@
 
 use super::scene::Scene;
 use super::{FINISHED, FOLLOWS, await_saved, command, fails, run_until};
-use crate::snapshots::{assert_same, read_cluster, succeed};
+use crate::harness::eventually;
+use crate::snapshots::{assert_same, read_cluster, run, succeed};
 use redis::cmd;
+use scatterback_protocol::Slot;
 
 #[test]
 fn stored_results_have_the_sources_order_of_ties_and_so_has_what_is_made_of_them() {
@@ -25,6 +27,34 @@ fn stored_results_have_the_sources_order_of_ties_and_so_has_what_is_made_of_them
     succeed(&mut command(from, &to, "--switch"));
     running.await_end(0, FINISHED);
     assert_same(&read_cluster(&scene.target), &scene.source.read());
+}
+
+#[test]
+fn a_result_that_a_process_could_not_read_back_is_read_by_the_next_or_named_by_a_promotion() {
+    for promotes in [false, true] {
+        let mut scene = Scene::new();
+        let (running, slot) = (scene.begin(""), Slot::of(b"a"));
+        scene.write("ACL SETUSER default -dump; RPUSH {a}list 2 1; SORT {a}list STORE {a}sorted");
+        running.await_failure("cannot copy \"{a}sorted\" anew");
+        scene.write("ACL SETUSER default +dump");
+        if promotes {
+            let (code, said) = run(&mut scene.follow("--promote"));
+            assert!(
+                code == 0
+                    && said.contains(&format!("in the slots {slot}-{slot}, the last results")),
+                "{said}"
+            );
+        } else {
+            // So it could be if our nodes had chosen otherwise.
+            scene.query::<()>("LSET {a}sorted 0 other");
+            let _running = scene.begin("");
+            succeed(&mut scene.follow("--compare"));
+            eventually("it has been read back", || {
+                let list: Vec<String> = scene.query("LRANGE {a}sorted 0 -1");
+                (list == ["1", "2"]).then_some(()).ok_or(list)
+            });
+        }
+    }
 }
 
 #[test]

@@ -213,7 +213,17 @@ fn a_failover_never_picks_the_tool_although_wait_counts_it_and_a_shutdown_does_n
     assert_eq!(scene.query::<u32>("GET {a}1"), 2);
 }
 
-pub fn await_no_fence(server: &mut Valkey) {
+#[test]
+#[should_panic = "it waits for a replica"]
+fn known_bug_a_failover_without_a_real_replica_pauses_the_source() {
+    let mut scene = Scene::new();
+    let _running = scene.begin("");
+    drop(cmd("FAILOVER").exec(&mut scene.source.connection));
+    let info: String = cmd("INFO").query(&mut scene.source.connection).unwrap();
+    assert!(info.contains("no-failover"), "it waits for a replica");
+}
+
+fn await_no_fence(server: &mut Valkey) {
     eventually("the fence is lifted", || {
         let setting = cmd("CONFIG")
             .arg(("GET", "min-replicas-to-write"))

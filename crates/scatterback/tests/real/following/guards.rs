@@ -80,6 +80,19 @@ fn a_slot_keeps_the_keys_that_have_migrated_until_it_is_copied_anew() {
 }
 
 #[test]
+fn a_new_master_whose_first_slot_has_lost_its_few_keys_is_no_empty_source() {
+    let (mut source, target) = (ValkeyCluster::start(), empty_cluster(4));
+    let (from, to) = (source.nodes[0].addr, target.cluster.client_addrs());
+    let follow = || run_until(FOLLOWS, command(from, &to, "--slots 0-5000"));
+    say(&mut source.client(), "SET b 1");
+    drop(follow());
+    source.migrate(Slot::of(b"b"), [0, 1], || {});
+    say(&mut source.nodes[1].connection, "DEL b");
+    let _running = follow();
+    assert_eq!(query::<u32>(&target, "EXISTS b"), 0);
+}
+
+#[test]
 fn a_snapshot_that_is_older_than_the_stream_is_not_used() {
     let (mut source, target) = (ValkeyCluster::start(), empty_cluster(4));
     let (from, to) = (source.nodes[0].addr, target.cluster.client_addrs());
