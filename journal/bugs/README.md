@@ -94,6 +94,16 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 
 ## Fixed
 
+- [large-trade-never-ends](large-trade-never-ends.md): A large request across slots never ended on a busy machine
+- [only-room-is-shunned](only-room-is-shunned.md): Slots waited although a shunned node had room for them
+- [rate-read-from-excerpt](rate-read-from-excerpt.md): `CONFIG SET disk-rate` read only the start of its value
+- [pause-returns-early](pause-returns-early.md): A test went on before its paused node had stopped
+- [keeper-holds-ports](keeper-holds-ports.md): A keeper that started late still had its node's ports
+- [late-answers-bar-datagrams](late-answers-bar-datagrams.md): Late answers passed for lost datagrams
+- [many-counts](many-counts.md): Counting the subscribers of many channels killed nodes, or never ended
+- [mass-close](mass-close.md): A crowd that closed together got its node declared dead
+- [message-copied-for-each](message-copied-for-each.md): One message took a proxy to 28 times its limit on memory
+- [stranger-holds-writes](stranger-holds-writes.md): Wrong logins slowed every write at a proxy
 - [abandoned-head-kept](abandoned-head-kept.md): A backup whose disk had hung kept the file of an empty head
 - [stale-follower-wipes-cluster](stale-follower-wipes-cluster.md): A `follow` that had stalled through a switch wiped the cluster
 - [switch-while-source-writes](switch-while-source-writes.md): `--switch` succeeded while the source went on confirming writes
