@@ -56,5 +56,5 @@ In 2 of its first 14 runs, a stalled process woke after the switch and wrote its
 
 - We first meant `--promote` to refuse a slot that had migrated. That names the loss and keeps it. Asking the master before each deletion keeps the keys instead.
 - `CLIENT PAUSE 0` looked like a check without effect. Redis cancels its atomic migrations at any pause.
-- Claiming all slots takes about a second longer than before, on two cores. Eight scripts at once were no faster than one after another.
+- Claiming all slots takes about a second longer than before, on two cores. Neither eight scripts at once nor running them at the slots' master made that much faster. On a crowded machine, the manual's `--compare` then gave up before `follow` had begun to answer, so a process now answers while it claims or undoes.
 - Fields that had expired at the source were first to be deleted from the copy, which is how hashes had lost their lifetimes.

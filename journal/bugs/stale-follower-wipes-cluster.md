@@ -11,6 +11,6 @@
 **The fix.** The rule `the-cluster-fences-followers`. To add the missing condition to the second claim would have mended the script, and left the same hole between a process's check and its first claim. The model shows that as `ChecksBeforeTicket`.
 A late repeat of a claim could also set a slot's stamp back, and so let a repeated batch run twice. It now changes nothing.
 
-**The cost.** Claims go in 128 scripts across slots, one after another, in place of 16,384 small ones at once.
+**The cost.** Claims go in 128 scripts across slots, one after another, in place of 16,384 small ones at once. On two cores, the start and the clean-up each take about 1.2 s longer. The stop of the writes is as short as before.
 
 **Tested by** `a_process_that_stalls_through_a_switch_writes_nothing_when_it_wakes` and `a_load_of_a_library_that_is_held_up_through_a_takeover_has_no_effect`, with the model's `TakesAgainUnasked`, `ChecksBeforeTicket` and `ClaimsUnchecked`.

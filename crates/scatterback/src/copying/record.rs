@@ -95,7 +95,9 @@ async fn swap(
 }
 
 fn on_record(script: &str, more_keys: &[String]) -> Command {
-    let start = Command::write("EVAL", script).routed_by(record_key());
+    // It runs where most of its keys are.
+    let home = more_keys.first().cloned().unwrap_or_else(record_key);
+    let start = Command::write("EVAL", script).routed_by(home);
     let start = start.number(1 + more_keys.len() as i64).arg(record_key());
     more_keys.iter().fold(start, Command::arg)
 }

@@ -4,7 +4,7 @@ use super::duties::{Duties, End};
 use super::fence::Fences;
 use super::masters::Masters;
 use super::position::{IN_DOUBT, LEFT_BEHIND};
-use super::requests::{Answer, Counts, QUICK_LOOK, Request};
+use super::requests::{Answer, BEAT, Counts, QUICK_LOOK, Request, Task};
 use super::{Flags, Follower, doubts, libraries};
 use crate::copying::deadlines::{Retiming, retime_all};
 use crate::copying::{Store, Writer, record};
@@ -90,10 +90,11 @@ impl Process<'_> {
             Step::Strike => self.fences.strike(owner).await?,
             Step::Claim => {
                 let (replaces, unused) = (self.flags.replace, std::mem::take(&mut self.unused));
-                self.writer = Some(Writer::open(target.clone(), claim, replaces, &unused).await?);
+                let open = Writer::open(target.clone(), claim, replaces, &unused);
+                self.writer = Some(self.showing("claiming its slots", open).await?);
                 libraries::shut_out_earlier_attempts(target).await?;
             }
-            Step::Undo => self.undo().await?,
+            Step::Undo => self.showing("undoing a switch", self.undo()).await?,
             Step::Follow => return self.follow().await,
             Step::Dial | Step::Pause | Step::Fence | Step::Prove => unreachable!("they are duties"),
             Step::Stop => self.stop().await?,
@@ -109,6 +110,35 @@ impl Process<'_> {
             Step::End => {}
         }
         Ok(Outcome::Done)
+    }
+
+    /// Tells the author of a request that it will be served after this work.
+    async fn showing<T>(
+        &self,
+        note: &str,
+        work: impl Future<Output = anyhow::Result<T>>,
+    ) -> anyhow::Result<T> {
+        let beat = async {
+            let mut beats = 0;
+            loop {
+                beats += 1;
+                sleep(BEAT).await;
+                let request = Request::read(self.target).await?;
+                let is_new = |it: &Request| {
+                    it.slots.overlaps(self.claim.slots)
+                        && matches!(it.task, Task::Compare | Task::Prepare)
+                };
+                if let Some(request) = request.filter(is_new) {
+                    request
+                        .answer(self.target, self.claim, Answer::Working(beats, note.into()))
+                        .await?;
+                }
+            }
+        };
+        tokio::select! {
+            done = work => done,
+            error = beat => error,
+        }
     }
 
     fn writer(&self) -> &Writer {
