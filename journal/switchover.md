@@ -52,6 +52,8 @@ A replica that `follow` has never seen, or cannot reach, is not fenced.
 To hold a request puts the fault at the same step on any machine, which a random delay does not. It never asks that a switch survive its fault, only what must hold either way.
 In 2 of its first 14 runs, a stalled process woke after the switch and wrote its answer to an old request into the cluster. That key was ours and would have expired, but no script had checked the write. The model has no answers, so it could not have shown that.
 
+A test on a crowded machine found that a process which had undone a switch answered the same request again, and so replaced the reason for the failure with "interrupted". It now remembers that request.
+
 ## Wrong guesses
 
 - We first meant `--promote` to refuse a slot that had migrated. That names the loss and keeps it. Asking the master before each deletion keeps the keys instead.

@@ -41,10 +41,12 @@ pub enum End {
 }
 
 impl<'m, 'f> Duties<'m, 'f> {
+    /// A request that has been `answered` is left alone, so that it keeps the reason for its failure.
     pub async fn serve(
         masters: &'m Masters<'f>,
         machine: &'m mut Machine,
         fences: &'m mut Fences,
+        mut answered: Option<Request>,
     ) -> anyhow::Result<End> {
         let (target, claim) = (masters.writer.store(), masters.writer.claim());
         let mut duties = Duties {
@@ -56,7 +58,7 @@ impl<'m, 'f> Duties<'m, 'f> {
             until_ms: None,
             held: None,
         };
-        let (mut answered, mut lift_at) = (None, Instant::now());
+        let mut lift_at = Instant::now();
         let read = async || {
             let request = Request::read(target).await?;
             anyhow::Ok(request.filter(|it| it.slots.overlaps(claim.slots)))

@@ -29,6 +29,8 @@ struct Process<'p> {
     stage: Option<Stage>,
     writer: Option<Writer>,
     end: Option<End>,
+    /// The request by which the last switch has failed.
+    failed: Option<Request>,
 }
 
 pub async fn run(flags: &Flags, target: &Store, receivers: Handle) -> anyhow::Result<()> {
@@ -52,6 +54,7 @@ pub async fn run(flags: &Flags, target: &Store, receivers: Handle) -> anyhow::Re
         stage: None,
         writer: None,
         end: None,
+        failed: None,
     };
     let mut result = Ok(());
     while process.machine.step() != Step::End {
@@ -175,6 +178,7 @@ impl Process<'_> {
         let record = record::edit(self.target, claim, Edit::Take { before, promotes }).await?;
         (self.claim, self.stage) = (claim, record.stage(claim.slots)?);
         if let Some(End::GivenUp(Some(request), why)) = self.end.take() {
+            self.failed = Some(request);
             request
                 .answer(self.target, claim, Answer::Failed(why))
                 .await?;
@@ -190,7 +194,7 @@ impl Process<'_> {
         self.end = Some(tokio::select! {
             Err(error) = masters.follow() => Err(error),
             Err(error) = doubts::mend(&masters) => Err(error),
-            end = Duties::serve(&masters, &mut self.machine, &mut self.fences) => end,
+            end = Duties::serve(&masters, &mut self.machine, &mut self.fences, self.failed) => end,
         }?);
         let Some(End::GivenUp(_, why)) = &self.end else {
             return Ok(Outcome::Done);

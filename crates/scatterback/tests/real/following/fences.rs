@@ -90,6 +90,9 @@ fn a_failover_during_a_switch_makes_it_fail_and_leaves_no_fence() {
         for server in [&mut scene.source, &mut replica] {
             await_no_fence(server);
         }
+        // It keeps its reason, although the process has begun anew by then.
+        std::thread::sleep(std::time::Duration::from_secs(2));
+        assert_eq!(scene.answer_to(3, "stop"), answer);
         scene.withdraw();
         fails(scene.follow("--switch"), why);
     }
