@@ -4,6 +4,7 @@ use crate::arguments::Keyword;
 use crate::outcome::Outcome;
 use crate::pubsub::Scope;
 use crate::request::Request;
+use crate::session::Greeting;
 use bytesize::ByteSize;
 use scatterback_protocol::Build;
 use scatterback_spec::REDIS_VERSION;
@@ -33,7 +34,7 @@ const SECTIONS: [(&str, Section); 11] = [
 pub fn info(request: &mut Request) -> Outcome {
     // This is how ioredis 5 greets, after its login and its name.
     if request.args.len() == 1 && request.session.requests <= 3 {
-        request.session.greets_as_go_redis.get_or_insert(false);
+        request.session.greeting.get_or_insert(Greeting::Info);
     }
     let asked: Vec<_> = request.args[1..]
         .iter()

@@ -163,7 +163,8 @@ fn so_is_a_nameless_client_that_greets_as_go_redis_does() {
         ("HELLO 3", "-MOVED"),
         ("ping", "-TRYAGAIN"),
         ("info server", "-TRYAGAIN"),
-        ("client setname x;info", "-MOVED"),
+        ("client setname x;info", "-CLUSTERDOWN"),
+        ("info;client SETINFO LIB-NAME ioredis", "-MOVED"),
         ("hello 3;client SETINFO LIB-NAME ioredis", "-MOVED"),
     ] {
         let mut rig = Rig::new();
