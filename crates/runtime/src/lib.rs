@@ -45,7 +45,8 @@ mod worker;
 
 pub use answering::Shared;
 pub use arrivals::{
-    Almanac, Arrival, note_arrivals, peek_arrival, read_spare_with_arrival, read_with_arrival,
+    Almanac, Arrival, Portion, note_arrivals, peek_arrival, read_spare_with_arrival,
+    read_with_arrival,
 };
 pub use clients::PortThreads;
 pub use cores::{Cores, Spinning};

@@ -318,6 +318,7 @@ pub fn heard_after_data(socket: std::os::fd::RawFd) -> Duration {
 /// Part of what the kernel knows of a TCP socket. What it does not tell is zero.
 pub struct TcpInfo {
     pub since_sent: Duration,
+    pub since_data: Duration,
     pub heard_after_data: Duration,
     pub packets_under_way: u64,
     /// Its oldest packet under way has been sent again after a timeout.
@@ -335,6 +336,7 @@ pub fn tcp_info(socket: std::os::fd::RawFd) -> TcpInfo {
     let word = |at: usize| u64::from(u32::from_ne_bytes(std::array::from_fn(|it| info[at + it])));
     TcpInfo {
         since_sent: Duration::from_millis(word(44)),
+        since_data: Duration::from_millis(word(52)),
         heard_after_data: Duration::from_millis(word(52).saturating_sub(word(56))),
         packets_under_way: word(24),
         is_repeating: info[2] > 0,

@@ -7,7 +7,7 @@ use rustix::net::SendFlags;
 use scatterback_client::routing::{Network, Tcp};
 use scatterback_protocol::Time;
 use scatterback_protocol::door::Sighting;
-use scatterback_runtime::{self as runtime, Almanac, Arrival, Watched, note_arrivals};
+use scatterback_runtime::{self as runtime, Almanac, Arrival, Portion, Watched, note_arrivals};
 use std::any::Any;
 use std::io;
 use std::net::SocketAddr;
@@ -248,8 +248,8 @@ impl Socket for LinuxSocket {
 
     #[inline]
     fn arrival(&self, after: Time, now: Time) -> Option<Time> {
-        let last = *lock(self.tcp.as_ref()?);
-        lock(&self.process.almanac).date(last, after, now)
+        let last = lock(self.tcp.as_ref()?);
+        lock(&self.process.almanac).date(*last, Portion::LastRead(self.socket), after, now)
     }
 
     fn last_arrival(&self, after: Time, now: Time) -> Option<Time> {
@@ -257,7 +257,9 @@ impl Socket for LinuxSocket {
             .tcp
             .as_ref()
             .and_then(|_| runtime::peek_arrival(self.socket).ok());
-        let unread = unread.and_then(|it| lock(&self.process.almanac).date(it, after, now));
+        let unread = unread.and_then(|it| {
+            lock(&self.process.almanac).date(it, Portion::Unread(self.socket), after, now)
+        });
         unread.or_else(|| self.arrival(after, now))
     }
 }

@@ -9,7 +9,7 @@ pub use lending::Ports;
 pub use port_thread::Setting;
 pub use staffing::PortThreads;
 
-use crate::arrivals::{Almanac, note_arrivals, peek_arrival};
+use crate::arrivals::{Almanac, Portion, note_arrivals, peek_arrival};
 use crate::clock;
 use crate::driver::Source;
 use crate::listener::{Listener, TURNS_FOR_BACKLOG};
@@ -265,7 +265,12 @@ impl Clients {
             // A client's newer write comes after its close, so the date of its last data will do.
             let unread = peek_arrival(fd).inspect_err(|_| socket.broken = true);
             let after = socket.idle_at.max(socket.date);
-            let date = (self.almanac).date(unread.unwrap_or_default(), after, clock::now());
+            let date = (self.almanac).date(
+                unread.unwrap_or_default(),
+                Portion::Unread(fd),
+                after,
+                clock::now(),
+            );
             port.date_hang_up(ClientId(key), date.unwrap_or(socket.date.max(told_until)));
         }
         port.observe(ClientId(key), now, sighting, told_until);
@@ -430,7 +435,11 @@ impl Clients {
         if !is_over && !socket.relayed.is_empty() {
             let relayed = std::mem::take(&mut socket.relayed);
             for (bytes, it) in &relayed {
-                port.receive_dated(ClientId(key), bytes, self.almanac.dated(*it, began));
+                port.receive_dated(
+                    ClientId(key),
+                    bytes,
+                    self.almanac.dated(*it, Portion::Earlier, began),
+                );
             }
             self.plan_read(key);
             return relayed.iter().map(|it| it.0.len()).sum();
@@ -447,7 +456,8 @@ impl Clients {
         let socket = &mut self.sockets[key];
         match result {
             Ok(relayed) if length > 0 && !is_over => {
-                let read = self.almanac.dated(relayed, relayed.read.ended);
+                let of = Portion::LastRead(socket.stream.socket.as_raw_fd());
+                let read = self.almanac.dated(relayed, of, relayed.read.ended);
                 socket.date = read.arrived.unwrap_or(socket.date);
                 port.receive_dated(ClientId(key), &buffer[..length], read);
                 self.plan_read(key);
