@@ -94,6 +94,8 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 
 ## Fixed
 
+- [given-up-three-ways](given-up-three-ways.md): Clients that had hardly waited were taken to have given up
+- [hidden-pause-keeps-client](hidden-pause-keeps-client.md): A hidden pause kept a client present that had left
 - [large-trade-never-ends](large-trade-never-ends.md): A large request across slots never ended on a busy machine
 - [only-room-is-shunned](only-room-is-shunned.md): Slots waited although a shunned node had room for them
 - [rate-read-from-excerpt](rate-read-from-excerpt.md): `CONFIG SET disk-rate` read only the start of its value
@@ -103,6 +105,8 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [many-counts](many-counts.md): Counting the subscribers of many channels killed nodes, or never ended
 - [mass-close](mass-close.md): A crowd that closed together got its node declared dead
 - [message-copied-for-each](message-copied-for-each.md): One message took a proxy to 28 times its limit on memory
+- [stale-offset-leads](stale-offset-leads.md): A door's dates ran ahead with its crystal
+- [step-reverses-closes](step-reverses-closes.md): A step of the wall clock reversed two closes
 - [stranger-holds-writes](stranger-holds-writes.md): Wrong logins slowed every write at a proxy
 - [abandoned-head-kept](abandoned-head-kept.md): A backup whose disk had hung kept the file of an empty head
 - [stale-follower-wipes-cluster](stale-follower-wipes-cluster.md): A `follow` that had stalled through a switch wiped the cluster
@@ -392,12 +396,14 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [urgent-byte](urgent-byte.md): The proxy's byte of urgent data corrupted replies, or lost them
 - [vacated-log-short-of-copies](vacated-log-short-of-copies.md): A log that was ended to find an heir had only two copies, so two more failures lost saved writes
 - [wait-confirms-unsaved-write](wait-confirms-unsaved-write.md): At the proxy, `WAIT` confirmed a write that was not saved
+- [watch-after-info](watch-after-info.md): go-redis 8 reported success for a transaction that never ran
 - [watch-keeps-login](watch-keeps-login.md): At the proxy, a watched transaction ran under an earlier login and protocol
 - [watch-refused](watch-refused.md): A transaction ran unguarded after a `WATCH` that got `-CROSSSLOT` or was too large
 - [watched-keys-kill](watched-keys-kill.md): A wide MSET got masters declared dead while many other keys were watched
 - [wide-transaction-kills](wide-transaction-kills.md): One wide transaction got masters declared dead
 - [write-after-newer-flush](write-after-newer-flush.md): An abandoned write runs after a newer flush
 - [write-without-effect](write-without-effect.md): A write that found nothing to change overtook a closed client's
+- [writes-without-a-date](writes-without-a-date.md): Writes went without a date, and the Rust client's dates could lead
 - [wrong-passwords](wrong-passwords.md): Wrong passwords were neither slowed nor logged
 
 ## Every report against 0.4.0

@@ -6,3 +6,9 @@
 |---|---|---|
 | all of the proxy's scenes | A new socket's first read is pending, and a poll returns at most 1,024 events. | The real runtime does both. It is stricter. |
 | the four that use `ask_first_apart` | It waits until the proxy has read the first command, where it waited for one turn. | That read now takes two turns. |
+| `a_reply_that_is_acknowledged_after_the_hang_up_counts_for_the_grace` | It is now `…_counts_only_for_its_own_time`. | The grace was [the bug](../bugs/hidden-pause-keeps-client.md). |
+| the proxy's scenes at level 8 | The scripted map names level 8, where it named 9 beside a greeting of 8. | The proxy now believes the map. |
+| the simulated proxies | In one of the two, all that comes in a hidden pause has one date again. | Release 0.6.0 had kept only the milder pause. We first drew the kind at random. That dealt the worlds anew, and `nor_does_one_in_a_storm_that_harms_two_disks` then failed, since three of its worlds had a log without a proven end and it allows two. Any new deal can do that. |
+| two tests of the door's clock, of a step back and of a hidden pause | Each stretch has one more reading. | After a single one, the clock now runs slow. |
+| `a_small_step_of_the_wall_clock_reverses_two_closes` | It is now `limit_a_step_back_within_two_ticks_can_reverse_two_closes`, beside the restored test of steps of 15 ms. That one gives the ticks an error of 8 ms, where it gave them none. | [The bug](../bugs/step-reverses-closes.md) |
+| `so_is_a_nameless_client_that_greets_as_go_redis_does` | After a bare `info` it expects `-CLUSTERDOWN`, where it expected `-MOVED`. | That was [the bug](../bugs/watch-after-info.md). |

@@ -135,7 +135,7 @@ impl Client {
             });
         read.map_err(Error::NoEffect)?;
         if map.dialer.home.is_scatterback() && !map.dialer.home.is_below_level_9() {
-            drop(timeout(options.timeout, map.door.await_clock()).await);
+            drop(timeout(options.timeout, map.door.await_answer()).await);
         }
         let senders = Arc::new(Senders::new().map_err(|error| Error::NoEffect(error.to_string()))?);
         Ok(Client {

@@ -59,6 +59,7 @@ mod command;
 mod connect;
 mod crowds;
 mod door;
+mod door_clock;
 mod home;
 mod informants;
 mod link;
@@ -85,6 +86,8 @@ pub mod routing {
     pub use crate::access::is_denial;
     pub use crate::connect::{Network, Stream, Tcp, dial};
     pub use crate::crowds::Route;
+    pub use crate::door::NO_TIME;
+    pub use crate::door_clock::DoorClock;
     pub use crate::home::Home;
     pub use crate::informants::{Follower, Informants, OVERDUE, SILENCE_MAX, next_map};
     pub use crate::once::{Senders, Ticket};

@@ -316,6 +316,8 @@ impl Follower for Map {
     }
 
     fn adopt(&self, map: Arc<pushed_map::Map>) {
+        // A node that has just restarted greets without a level.
+        self.dialer.home.note_level(map.level.into());
         let old = self.pushed.send_replace(map.clone());
         if let Some(owners) = Owners::of(&map) {
             self.set_owners(owners, &old);

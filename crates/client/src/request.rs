@@ -178,6 +178,7 @@ impl<'a> Request<'a> {
         let (slot, writes) = (self.command.slot, self.command.may_have_effect());
         let mut worry = None;
         let mut asked_node = None;
+        self.await_clock(map).await?;
         loop {
             let owner = map.owner(slot);
             self.stamp(map);
@@ -230,6 +231,16 @@ impl<'a> Request<'a> {
             if retry.at > Instant::now() {
                 sleep_until(retry.at).await;
             }
+        }
+    }
+
+    /// A write that has yet to be sent waits until it can be dated.
+    pub async fn await_clock(&self, map: &Map) -> Result<(), Error> {
+        match &self.attempts.ticket {
+            Some(it) if !it.is_settling && !self.attempts.in_doubt => {
+                map.door.await_clock(map, self.attempts.deadline).await
+            }
+            _ => Ok(()),
         }
     }
 

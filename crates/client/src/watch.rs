@@ -85,6 +85,7 @@ impl<'a> Watch<'a> {
 
     /// `exec` is a transaction's request. It must follow a [`begin`](Self::begin) that succeeded.
     pub async fn commit(&mut self, exec: &mut Request<'_>) -> Result<Verdict, Error> {
+        exec.await_clock(self.map).await?;
         let (node, link) = self.link.take().expect("the keys are watched");
         if self.map.owner(self.watch.slot) != node {
             return Ok(Verdict::TryAgain("the watched keys have moved".into()));

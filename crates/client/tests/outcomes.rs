@@ -533,6 +533,19 @@ async fn a_late_write_is_repeated_at_once_with_its_date_and_a_newer_sign_of_life
     assert!(second.date == first.date && second.seen.0 == 2 * STEADY_NS && second.is_repeat);
 }
 
+/// At this level, the scripted node tells no time.
+#[tokio::test]
+async fn no_write_is_sent_without_a_stamp_where_writes_have_dates() {
+    let options = Options {
+        timeout: Duration::from_secs(2),
+        ..Options::default()
+    };
+    let act = async |it: Client| (it.set("k", "v").await, it.get("k").await);
+    let ((set, get), seen) = against_map(options, (Some(11), 1), &["$-1"], act).await;
+    assert!(matches!((set, get), (Err(Error::NoEffect(_)), Ok(None))));
+    assert_eq!(commands(&seen), ["GET"]);
+}
+
 const OVER_ALL_KEYS: [&str; 6] = [
     "SCAN 0",
     "keys *",

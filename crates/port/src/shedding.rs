@@ -7,11 +7,11 @@ use crate::connection::Connection;
 use crate::scheduler::Scheduler;
 use scatterback_commands::session::Stage;
 use scatterback_keyspace::outcome::Cause;
+use scatterback_probes::Mutant;
 use scatterback_protocol::Time;
+use scatterback_protocol::door::SHOWS_A_WAIT;
 use std::time::Duration;
 
-/// A much earlier close is that of a client which wants no reply.
-const SHOWS_A_WAIT: Duration = Duration::from_millis(100);
 /// Fewer requests than this cannot keep others waiting for long.
 const CROWD: usize = 64;
 /// For so long after a client has given up, the newest go first.
@@ -27,7 +27,9 @@ pub fn sheds(connection: &Connection, scheduler: &mut Scheduler, now: Time) -> b
         ..
     } = connection;
     let (client, front) = (session.origin.client, &session.front);
-    let has_given_up = !door.is_hasty() && door.visitor.last_dates().date + SHOWS_A_WAIT <= now;
+    let has_given_up = door.visitor.has_given_up() && !door.visitor.still_reads()
+        || Mutant::WaitLastsUntilNoticed.is_on()
+            && door.visitor.last_dates().date + SHOWS_A_WAIT <= now;
     let has_begun = front.job.is_some()
         || front.trade.is_some()
         || front.wait.is_some()

@@ -22,6 +22,8 @@ pub const READ_ON_BYTES: usize = 16 << 20;
 const UNDER_WAY: Duration = Duration::from_millis(10);
 /// TCP sends a dropped packet again after this time, and then after as long as it has tried in vain.
 const RESEND: Duration = Duration::from_millis(200);
+/// A much earlier close is that of a client which wants no reply.
+pub const SHOWS_A_WAIT: Duration = Duration::from_millis(100);
 /// The writes of a deep pipeline share a look for this long. An older look only makes their stamps earlier.
 const LOOK_LASTS: Duration = Duration::from_millis(1);
 
@@ -119,10 +121,17 @@ pub struct Visitor {
     held_back_until: Time,
     /// The same for those that the socket has dropped while the door left it full.
     resent_until: Time,
+    /// Since its last sign of life, a read may have let in what was held back.
+    has_made_room: bool,
     last: Dates,
-    /// When the last reply left, and the last that was acknowledged although the socket showed nothing else.
+    /// All that has been read had arrived by then.
+    came_by: Option<Time>,
+    /// See [`Self::note_stay`].
+    stay: Duration,
+    /// When the last reply left.
     replied_at: Time,
-    taken_at: Time,
+    /// A probe has been acknowledged.
+    has_taken_probe: bool,
     /// The last reply has left since the hang-up, or while a close could be stuck.
     is_reply_a_probe: bool,
     /// A kernel that dates no data does not report acknowledgements either.
@@ -172,11 +181,16 @@ impl Visitor {
         if read.arrived.is_some() {
             self.note_no_close(arrived);
         }
-        let seen = match self.may_hide_close(arrived) && self.seen_at + GRACE < arrived {
+        // Until a read has made room, nothing that comes so soon can have been held back.
+        let is_prompt =
+            !self.has_made_room && read.arrived.is_some() && arrived <= self.seen_at + GRACE;
+        let seen = match self.may_hide_close(arrived) && !is_prompt {
             true if self.last.is_provisional => self.seen_at,
             true => self.last.seen.max(self.seen_at),
             false => self.last.seen.max(arrived),
         };
+        self.has_made_room = self.may_hide_close(arrived);
+        self.came_by = Some(arrived);
         let date = (self.last.date).max(if self.has_hung_up() { seen } else { arrived });
         (self.empty_at, self.read_at) = (empty_at, read.ended);
         if read.is_drained {
@@ -270,9 +284,7 @@ impl Visitor {
             if self.replied_at > self.seen_at {
                 (self.seen_at, self.resent_until) = (self.replied_at, Time(0));
             }
-            if self.is_reply_a_probe {
-                self.taken_at = self.replied_at;
-            }
+            self.has_taken_probe |= self.is_reply_a_probe;
         }
     }
 
@@ -297,20 +309,11 @@ impl Visitor {
         if sighting.socket == Socket::Open && now >= self.held_back_until {
             (self.seen_at, self.resent_until) = (now, Time(0));
         }
-        // Over TCP, a close after the end of the input sends nothing, and nor does one that is stuck.
-        let taken_until = match self.taken_at {
-            Time(0) => Time(0),
-            at => at + GRACE,
-        };
-        let is_reset = sighting.socket == Socket::Reset;
-        let last_sign = match sighting.socket {
-            Socket::HungUp => self.seen_at.max(taken_until),
-            _ => self.seen_at,
-        };
         match (sighting.socket, prospect.search) {
             (Socket::Open, _) if self.seen_at == now => Verdict::There,
-            _ if sighting.is_reading || !is_reset && now < taken_until => Verdict::There,
-            _ if last_sign > seen => Verdict::WasThere(last_sign),
+            _ if sighting.is_reading => Verdict::There,
+            // A reply that it has taken proves nothing of any later time.
+            _ if self.seen_at > seen => Verdict::WasThere(self.seen_at),
             (Socket::Reset, _) => Verdict::Gone,
             (Socket::Open, _) | (Socket::Full, Search::GoesOn) => Verdict::Undecided,
             _ if self.has_kernel_dates
@@ -337,7 +340,7 @@ impl Visitor {
 
     /// Whether it has shown that it still reads, since it hung up or its socket was full.
     pub fn still_reads(&self) -> bool {
-        !self.is_reset() && (self.sighting.is_reading || self.taken_at > Time(0))
+        !self.is_reset() && (self.sighting.is_reading || self.has_taken_probe)
     }
 
     /// Whether no reply can reach it, so that no look could show anything new.
@@ -358,6 +361,22 @@ impl Visitor {
         self.open_at.max(self.seen_at) >= dates.seen + GRACE
     }
 
+    /// It has hung up, and the kernel has seen it stay so long after its last byte. A paused door cannot see that.
+    pub fn note_stay(&mut self, stay: Duration) {
+        self.stay = stay;
+    }
+
+    /// Whether it is proven to have waited for a reply, and has then closed (rule: overload-drops-the-given-up).
+    /// When the door noticed the close proves nothing.
+    pub fn has_given_up(&self) -> bool {
+        let there_at = match self.may_hide_close(self.open_at) {
+            true => self.seen_at,
+            false => self.open_at.max(self.seen_at),
+        };
+        let seen_waiting = self.came_by.is_some_and(|it| there_at >= it + SHOWS_A_WAIT);
+        self.may_have_closed() && (seen_waiting || self.stay >= SHOWS_A_WAIT)
+    }
+
     /// Whether a close from before this time could have been stuck until then.
     #[inline]
     pub fn may_hide_close(&self, at: Time) -> bool {
@@ -368,7 +387,7 @@ impl Visitor {
     fn note_no_close(&mut self, at: Time) {
         self.open_at = self.open_at.max(at);
         if !self.may_hide_close(at) {
-            self.seen_at = self.seen_at.max(at);
+            (self.seen_at, self.has_made_room) = (self.seen_at.max(at), false);
         }
     }
 

@@ -5,7 +5,7 @@
 
 use crate::cluster::Cluster;
 use crate::link::Link;
-use crate::machine::{DoorClock, Routes, read_clock};
+use crate::machine::{DoorClock, Routes, ask_time, read_clock};
 use crate::map::Node;
 use foldhash::HashMap;
 use scatterback_client::Command;
@@ -28,7 +28,8 @@ pub async fn follow(cluster: &Rc<Cluster>) {
     cluster.await_map(|map| !map.nodes().is_empty()).await;
     loop {
         let (map, now) = (cluster.map(), cluster.time());
-        if !cluster.home.is_below_level_9() {
+        // A node that has just restarted greets without a level.
+        if !cluster.home.is_below_level_9() || map.level >= FeatureLevel::RELEASE_0_6.0 {
             clock.expect();
         }
         let asked = clock.nodes_to_ask(now, map.nodes());
@@ -37,7 +38,7 @@ pub async fn follow(cluster: &Rc<Cluster>) {
         let mut due = Vec::new();
         if clock.is_known() {
             cluster.home.note_level(FeatureLevel::RELEASE_0_6.0.into());
-        } else {
+        } else if !clock.is_awaited() {
             due.extend(
                 map.nodes()
                     .iter()
@@ -51,7 +52,7 @@ pub async fn follow(cluster: &Rc<Cluster>) {
                 .entry(node)
                 .or_insert_with(|| cluster.open_own(node).into());
             match link.was_connected() {
-                true if link.is_idle() => clock.ask(node, &**link, time()),
+                true if link.is_idle() => ask_time(clock, node, &**link, time()),
                 true => {}
                 false => ask_once_open(node, link.clone(), clock.clone(), time()),
             }
@@ -76,7 +77,7 @@ fn ask_once_open(
 ) {
     spawn_local(async move {
         if link.ask(&[Command::keyless("PING")]).await.is_ok() {
-            clock.ask(node, &*link, time);
+            ask_time(&clock, node, &*link, time);
         }
     });
 }

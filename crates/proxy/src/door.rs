@@ -191,7 +191,7 @@ impl Porter<'_> {
             is_stranger: has_tls || common.has_users(),
             has_hung_up: socket.has_hung_up(),
             // Only the first has the masters' own clocks, which stand in below feature level 9.
-            thread: if common.clock.is_known() {
+            thread: if common.clock.is_known() || common.clock.is_awaited() {
                 accepted.thread
             } else {
                 Some(0)

@@ -8,10 +8,10 @@
 use crate::kernel::Accepted;
 use crate::listener::{Entrance, seat};
 use crate::machine::{Close, Routes};
-use crate::pipeline::SHOWS_A_WAIT;
 use crate::seats::Guest;
 use crate::{Proxy, lock};
 use scatterback_protocol::Time;
+use scatterback_protocol::door::{Read, SHOWS_A_WAIT, Visitor};
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
@@ -42,6 +42,22 @@ struct Waiting {
     entrance: Entrance,
     since: Instant,
     close: Option<Close>,
+}
+
+impl Waiting {
+    /// It has hung up, after `open_at`. Its input is judged as if it were read now.
+    fn has_given_up(&self, open_at: Time, now: Time) -> bool {
+        let socket = &self.accepted.socket;
+        let mut visitor = Visitor::new(self.entrance.connected_after);
+        visitor.observe(now, socket.sight(), open_at);
+        visitor.note_stay(socket.stay());
+        visitor.note_read(Read {
+            idle_at: Time(0),
+            arrived: socket.last_arrival(Time(0), now),
+            ..Read::at_once(socket.unread_bytes(), now)
+        });
+        visitor.has_given_up()
+    }
 }
 
 impl Default for Hall {
@@ -93,11 +109,7 @@ impl Hall {
         let Some(mut waiting) = self.waiting.borrow_mut().remove(&number) else {
             return proxy.cluster.hang_ups.tell(close);
         };
-        let socket = &waiting.accepted.socket;
-        let has_waited = socket.stay() >= SHOWS_A_WAIT
-            || (socket.last_arrival(Time(0), proxy.cluster.time()))
-                .is_some_and(|it| it + SHOWS_A_WAIT <= open_at);
-        if !has_waited {
+        if !waiting.has_given_up(open_at, proxy.cluster.time()) {
             waiting.close = Some(close);
             self.waiting.borrow_mut().insert(number, waiting);
             return self.departed.borrow_mut().push_back(number);

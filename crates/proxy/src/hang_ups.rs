@@ -6,7 +6,7 @@ use crate::cluster::Cluster;
 use crate::door::Porter;
 use crate::kernel::Kernel;
 use crate::machine::{Ask, Close, Routes};
-use crate::pipeline::{Pipeline, SHOWS_A_WAIT};
+use crate::pipeline::Pipeline;
 use foldhash::HashMap;
 use scatterback_protocol::Time;
 use scatterback_protocol::stamp::GRACE;
@@ -103,8 +103,8 @@ impl HangUps {
             pipeline.host.output.note_hang_up();
             pipeline.look();
             let seat = &pipeline.host;
-            (seat.has_stayed).set(seat.socket().is_some_and(|it| it.stay() >= SHOWS_A_WAIT));
-            if has_given_up(&pipeline) && !seat.output.is_all_answered() {
+            (seat.socket().iter()).for_each(|it| pipeline.note_stay(it.stay()));
+            if pipeline.has_given_up() && !seat.output.is_all_answered() {
                 seat.cluster.gates.note_given_up();
                 dismiss_from_line(&pipeline);
             }
@@ -227,14 +227,10 @@ fn dismiss_from_line(pipeline: &Rc<Pipeline>) {
     }
 }
 
-fn has_given_up(pipeline: &Pipeline) -> bool {
-    pipeline.has_timed_out(None) || pipeline.host.has_stayed.get() && pipeline.may_have_closed()
-}
-
 /// (rule: overload-drops-the-given-up)
 pub fn dismiss_if_given_up(pipeline: &Rc<Pipeline>) {
     let (seat, client) = (&pipeline.host, pipeline.host.output.client());
-    if has_given_up(pipeline) && seat.output.is_awaited() {
+    if pipeline.has_given_up() && seat.output.is_awaited() {
         (seat.cluster.counters().shed).add(u64::from(!client.is_dismissed.is_set()));
         client.is_dismissed.set();
         client.ending.set();

@@ -174,7 +174,7 @@ impl Proxy {
         self.common.door.watch(plain.cloned().collect())?;
         let accept = async {
             self.cluster.await_map(|map| !map.nodes().is_empty()).await;
-            // Without the cluster's clock, a write is stamped as below feature level 9.
+            // Until then, it is not known whether all clients must go to the first thread.
             let has_heard = async {
                 while !self.common.clock.has_heard() {
                     sleep(CLOCK_POLL).await;

@@ -17,13 +17,12 @@ use futures_util::FutureExt;
 use scatterback_client::Error;
 use scatterback_client::routing::pause;
 use scatterback_protocol::Time;
-use scatterback_protocol::door::{Search, Sighting, Socket, Verdict};
+use scatterback_protocol::door::{SHOWS_A_WAIT, Search, Sighting, Socket, Verdict};
 use scatterback_protocol::stamp::{GRACE, LATE};
 use scatterback_resp::slot::Slot;
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::Duration;
 use tokio::sync::{Notify, Semaphore, oneshot, watch};
 use tokio::task::{AbortHandle, spawn_local};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
@@ -36,9 +35,6 @@ const JOB_BYTES: usize = 6 << 10;
 /// A client has at most so many requests across slots under way, since each takes a link.
 const TRADES_MAX: usize = 32;
 
-/// A much earlier close is taken for that of a client which wants no reply, here and by a node.
-pub const SHOWS_A_WAIT: Duration = Duration::from_millis(100);
-
 pub type Pipeline = machine::Pipeline<Seat>;
 
 pub struct Seat {
@@ -49,8 +45,6 @@ pub struct Seat {
     pub is_tcp: bool,
     pub silence: Silence,
     pub has_hung_up: Latch,
-    /// The kernel has seen it wait before that, which a paused proxy cannot.
-    pub has_stayed: Cell<bool>,
     /// A close may be stuck behind its unread input.
     pub must_read_on: Notify,
     /// How far that has been read.
@@ -90,7 +84,6 @@ impl Seat {
             is_tcp: client.guest.is_tcp,
             silence: Silence::default(),
             has_hung_up: Latch::default(),
-            has_stayed: Cell::new(false),
             must_read_on: Notify::new(),
             search: Cell::new(Search::GoesOn),
             held_at: Cell::new(None),
@@ -326,7 +319,7 @@ impl Pipeline {
     pub async fn await_timeout(&self, ask: Ask) {
         self.host.has_hung_up.wait().await;
         self.look();
-        let has_timed_out = self.has_timed_out(Some(ask)) && self.host.output.is_awaited();
+        let has_timed_out = self.has_timed_out(ask) && self.host.output.is_awaited();
         if !has_timed_out || self.confirm(ask, Instant::now()).await.is_ok() {
             std::future::pending().await
         }

@@ -604,7 +604,7 @@ impl Session {
             self.await_departed(origin).await?;
         } else if is_setting {
             pipeline.clear_undatable(ask, origin.arrived).await?;
-        } else if is_undatable && pipeline.has_timed_out(Some(ask)) && self.output().is_awaited() {
+        } else if is_undatable && pipeline.has_timed_out(ask) && self.output().is_awaited() {
             pipeline.confirm(ask, origin.arrived).await?;
         }
         tokio::select! {

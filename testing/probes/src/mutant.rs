@@ -672,6 +672,8 @@ listed_enum! {
         ProxyOvertakesDeparted,
         /// A proxy refuses a late write without looking at its client (rule: no-late-writes).
         ProxyRefusesUnseen,
+        /// A client has waited until its door notices its close (rule: overload-drops-the-given-up).
+        WaitLastsUntilNoticed,
         /// A proxy sends a write again under a new ticket.
         ProxyRenewsTicket,
         /// A node whose pulse is missed is declared dead although it answers the coordinator.

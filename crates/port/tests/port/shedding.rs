@@ -1,6 +1,7 @@
 //! Direct clients that give up in a long line (rule: overload-drops-the-given-up).
 
 use crate::rig::Rig;
+use scatterback_protocol::door::{Sighting, Socket};
 use scatterback_protocol::machine::{ClientId, ClientPort};
 use std::time::Duration;
 
@@ -33,6 +34,22 @@ fn a_write_is_dropped_only_if_its_client_has_given_up_in_a_crowd() {
     assert!(!runs_after_close(line_of(200, 150)));
     assert!(runs_after_close(line_of(200, 50)));
     assert!(runs_after_close(line_of(20, 150)));
+}
+
+/// The node stands still from just before the close.
+#[test]
+fn the_time_until_its_close_is_noticed_is_no_wait() {
+    let mut rig = line_of(200, 75);
+    let (polled_at, hung_up) = (
+        rig.clock.now,
+        Sighting {
+            socket: Socket::HungUp,
+            ..Sighting::default()
+        },
+    );
+    rig.clock.now = polled_at + Duration::from_millis(90);
+    (rig.clients).observe(ClientId(FIRST), rig.clock.now, hung_up, polled_at);
+    assert!(runs_after_close(rig));
 }
 
 #[test]

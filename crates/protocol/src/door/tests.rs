@@ -122,7 +122,7 @@ fn only_a_sign_of_life_has_a_late_write_repeated() {
 }
 
 #[test]
-fn a_reply_that_is_acknowledged_after_the_hang_up_counts_for_the_grace() {
+fn a_reply_that_is_acknowledged_after_the_hang_up_counts_only_for_its_own_time() {
     let (mut visitor, seen) = writer();
     look(&mut visitor, 200, Socket::HungUp);
     visitor.note_reply(at(300));
@@ -138,9 +138,50 @@ fn a_reply_that_is_acknowledged_after_the_hang_up_counts_for_the_grace() {
         visitor.after_late(seen, NOTHING_DUE)
     };
     assert_eq!(verdict(visitor, 302, Socket::Reset, seen), Verdict::Gone);
-    assert_eq!(verdict(visitor, 302, Socket::HungUp, seen), Verdict::There);
-    let later = [seen, at(320)].map(|seen| verdict(visitor, 400, Socket::HungUp, seen));
-    assert_eq!(later, [Verdict::WasThere(at(320)), Verdict::Gone]);
+    let later = [seen, at(300)].map(|seen| verdict(visitor, 302, Socket::HungUp, seen));
+    assert_eq!(later, [Verdict::WasThere(at(300)), Verdict::Gone]);
+}
+
+/// The door's clock has missed a pause after 106 ms, in which the client has sent the rest of a large value and closed.
+#[test]
+fn a_hidden_pause_keeps_no_client_present_whose_close_may_be_stuck() {
+    let mut visitor = Visitor::new(at(0));
+    visitor.note_read(read(Some(105), 105, FULL_BYTES));
+    visitor.note_reply(at(106));
+    look(&mut visitor, 107, Socket::Full);
+    visitor.note_read(read(None, 107, 2 * FULL_BYTES));
+    let dates = visitor.note_read(read(Some(109), 109, FULL_BYTES));
+    let seen = visitor.seen(dates);
+    assert_eq!(seen, at(106));
+    let verdicts = [Socket::Full, Socket::HungUp].map(|socket| {
+        look(&mut visitor, 110, socket);
+        visitor.after_late(seen, NOTHING_DUE)
+    });
+    assert_eq!(verdicts, [Verdict::Undecided, Verdict::Gone]);
+}
+
+/// Its input came at 150 ms, unless that is not known. The door notices its close at 900 ms.
+#[test]
+fn a_client_has_given_up_only_after_a_wait_that_is_proven() {
+    let has_given_up = |(arrived_ms, bytes, open_ms, stay_ms)| {
+        let mut visitor = Visitor::new(at(0));
+        visitor.note_read(read(arrived_ms, 800, bytes));
+        let hung_up = Sighting {
+            socket: Socket::HungUp,
+            ..Sighting::default()
+        };
+        visitor.observe(at(900), hung_up, at(open_ms));
+        visitor.note_stay(Duration::from_millis(stay_ms));
+        visitor.has_given_up()
+    };
+    let proven = [(Some(150), 30, 250, 0), (Some(150), 30, 100, 100)];
+    assert_eq!(proven.map(has_given_up), [true; 2]);
+    let unproven = [
+        (Some(150), 30, 249, 99),
+        (None, 30, 850, 0),
+        (Some(150), FULL_BYTES, 850, 0),
+    ];
+    assert_eq!(unproven.map(has_given_up), [false; 3]);
 }
 
 #[test]

@@ -13,6 +13,7 @@ use crate::pipeline::Pipeline;
 use crate::replies::{unexpected, unless_error};
 use crate::request::{Attempts, Kind, Origin};
 use futures_util::{StreamExt, stream};
+use scatterback_client::routing::{NO_TIME, pause};
 use scatterback_client::{Command, Error};
 use scatterback_protocol::Time;
 use scatterback_protocol::stamp::{GRACE, Stamp, Undated};
@@ -23,7 +24,7 @@ use scatterback_spec::FLUSH_LEFT_KEYS;
 use std::cell::Cell;
 use std::rc::Rc;
 use tokio::sync::oneshot;
-use tokio::time::timeout_at;
+use tokio::time::{sleep, timeout_at};
 
 struct Flush<'a> {
     pipeline: &'a Rc<Pipeline>,
@@ -41,6 +42,12 @@ pub async fn flush(
     args: Args<'_>,
 ) -> Result<Vec<u8>, Error> {
     let (seat, ask) = (&pipeline.host, origin.client.ok_or_else(unexpected)?);
+    while seat.cluster.clock().is_awaited() {
+        if origin.arrived.elapsed() >= seat.cluster.timeout {
+            return Err(Error::NoEffect(NO_TIME.into()));
+        }
+        sleep(pause(origin.arrived.elapsed(), 0)).await;
+    }
     if !seat.cluster.clock().covers(ask.dates.date) {
         // Below feature level 9 it leaves keys only once its client has closed, so a prompt close is waited for.
         _ = timeout_at(origin.arrived + GRACE, seat.has_hung_up.wait()).await;

@@ -36,7 +36,7 @@ pub use crate::map::Node;
 pub use clearance::{Clearance, waited_in_vain};
 pub use cold::{ColdSlots, Coldness};
 pub use course::Course;
-pub use door_clock::DoorClock;
+pub use door_clock::{DoorClock, ask_time};
 pub use link_clock::{LinkClock, read_clock};
 pub use order::{Close, Keys, List, Number, Obstacle, Order};
 pub use pipeline::Pipeline;

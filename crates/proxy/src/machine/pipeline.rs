@@ -12,7 +12,7 @@
 //! Every attempt at a write, also by a job, is first [cleared](Pipeline::clear).
 
 use super::batch::{Batch, Next, Single};
-use super::clearance::{Clearance, waited_in_vain};
+use super::clearance::{Clearance, later, waited_in_vain};
 use super::failures::Failures;
 use super::line::{Line, Reads, Turn, Wait, Work, claims_of};
 use super::order::{Claim, Keys, Number, Obstacle, Order};
@@ -23,7 +23,7 @@ use super::{
     Ask, Course, Host, Kind, Link, LinkClock, Node, Origin, Outcome, Place, Routes, read_clock,
 };
 use foldhash::{HashMap, HashSet};
-use scatterback_client::routing::{Losses, pause};
+use scatterback_client::routing::{Losses, NO_TIME};
 use scatterback_client::{Command, Error};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::Time;
@@ -338,14 +338,23 @@ impl<H: Host> Pipeline<H> {
         verdict
     }
 
-    /// Whether the client is known to have waited for this command, or for its last, and then to have closed. No
-    /// write is left out for that alone, unless the proxy runs out of room.
-    pub fn has_timed_out(&self, ask: Option<Ask>) -> bool {
-        self.visit.may_have_closed() && self.visit.has_waited(ask.map(|it| it.dates))
+    /// Whether the client is known to have closed only after this command's grace. No write with a date is left out
+    /// for that.
+    pub fn has_timed_out(&self, ask: Ask) -> bool {
+        self.visit.may_have_closed() && self.visit.has_waited(ask.dates)
     }
 
     pub fn may_have_closed(&self) -> bool {
         self.visit.may_have_closed()
+    }
+
+    /// See [`Visitor::note_stay`](scatterback_protocol::door::Visitor::note_stay).
+    pub fn note_stay(&self, stay: std::time::Duration) {
+        self.visit.note_stay(stay)
+    }
+
+    pub fn has_given_up(&self) -> bool {
+        self.visit.has_given_up()
     }
 
     pub fn has_left_at_once(&self, ask: Ask) -> bool {
@@ -395,11 +404,12 @@ impl<H: Host> Pipeline<H> {
         self.visit.has_hung_up()
     }
 
-    /// For a flush. None if that needs the master's own clock, and `master` does not know it.
+    /// For a flush. None while the clock that it needs is not known.
     pub fn stamp_alone(&self, ask: Ask, master: &LinkClock) -> Option<Stamp> {
         self.look();
         let (routes, mut stamping) = (self.host.routes(), Stamping::of(ask.dates));
-        (routes.clock().covers(ask.dates.date) || master.is_known())
+        let clock = routes.clock();
+        (!clock.is_awaited() && (clock.covers(ask.dates.date) || master.is_known()))
             .then(|| self.stamp(ask, &mut stamping, master, routes.time()))
     }
 
@@ -487,6 +497,12 @@ impl<H: Host> Pipeline<H> {
                 }
             }
         }
+        if routes.clock().is_awaited() {
+            return match has_time {
+                true => Ok(later(course, routes)),
+                false => Err(course.abandon(Error::NoEffect(NO_TIME.into()))),
+            };
+        }
         let is_dated = routes.clock().covers(course.stamping.dates.date);
         if !is_dated && !clock.is_known() {
             return Ok(Clearance::NeedsClock);
@@ -496,11 +512,7 @@ impl<H: Host> Pipeline<H> {
             let may_wait = !claims.iter().any(Claim::is_waited_for);
             match self.visit.reconsider(&self.host, course, may_wait) {
                 Verdict::There | Verdict::WasThere(_) => Mark::ProxyRepeatedLateWrite.hit(),
-                Verdict::Undecided if has_time => {
-                    let waiters = routes.counters().waiting.get() as usize;
-                    let pause = pause(now - course.origin.arrived, waiters);
-                    return Ok(Clearance::NotBefore(now + pause));
-                }
+                Verdict::Undecided if has_time => return Ok(later(course, routes)),
                 Verdict::Undecided | Verdict::Gone => {
                     Mark::ProxyRefusedLateWrite.hit();
                     return Err(course.abandon(Error::Server(format!("{LATE} {GIVEN_UP}"))));

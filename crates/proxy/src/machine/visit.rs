@@ -1,7 +1,7 @@
 //! One client at this door: when to look at its socket, and what each attempt at its writes says of it.
 //! The judgement is the [`Visitor`]'s, as at a node (rule: no-late-writes).
 
-use super::{Ask, Course, DoorClock, Host, LinkClock, Routes};
+use super::{Ask, Course, Host, LinkClock, Routes};
 use scatterback_client::Error;
 use scatterback_probes::Mutant;
 use scatterback_protocol::Time;
@@ -47,24 +47,6 @@ pub struct Stamping {
     /// Below feature level 9, a watched transaction cannot be repeated. So nothing makes it late before its deadline,
     /// unless its client has hung up.
     pub is_sent_once: bool,
-}
-
-/// A client that has taken a reply counts as there for the grace after that `sign` of life. Returns the sign if it is
-/// `seen` only in that way.
-#[inline]
-fn last_sure(sign: Time, seen: Time) -> Time {
-    if seen <= sign + GRACE {
-        sign.min(seen)
-    } else {
-        seen
-    }
-}
-
-/// The cluster's time at which it was `seen`. A hidden pause must not lengthen that grace.
-#[inline]
-fn on_clock(clock: &DoorClock, sign: Time, seen: Time) -> Time {
-    let sure = last_sure(sign, seen);
-    clock.warily_at(sure) + (seen - sure)
 }
 
 impl Stamping {
@@ -185,15 +167,21 @@ impl Visit {
         self.visitor.borrow().may_have_closed()
     }
 
-    /// Whether it is known to have hung up only after waiting for a command of these dates. Without dates, for its
-    /// last.
-    pub fn has_waited(&self, dates: Option<Dates>) -> bool {
-        let dates = dates.unwrap_or(self.last_read.get());
+    /// Whether it is known to have hung up only after waiting for a command of these dates.
+    pub fn has_waited(&self, dates: Dates) -> bool {
         self.hang_up.get().is_some_and(|it| !it.was_hidden)
             && self.visitor.borrow().has_outstayed(dates)
     }
 
-    /// Whether it is known not to have.
+    pub fn note_stay(&self, stay: Duration) {
+        self.visitor.borrow_mut().note_stay(stay)
+    }
+
+    pub fn has_given_up(&self) -> bool {
+        self.visitor.borrow().has_given_up()
+    }
+
+    /// Whether it is known not to have waited.
     pub fn has_left_at_once(&self, dates: Dates) -> bool {
         (self.hang_up.get()).is_some_and(|it| it.noticed_at < dates.seen + GRACE)
     }
@@ -229,13 +217,8 @@ impl Visit {
         };
         match verdict {
             Verdict::There => {
-                let (now, clock) = (self.looked_at(), host.routes().clock());
-                let latest = match self.last_seen() < now && clock.is_known() {
-                    true => on_clock(clock, self.last_seen(), now) + GRACE,
-                    false => Time::NEVER,
-                };
-                it.outlived.set(it.refused_at.get().min(latest));
-                it.seen = now
+                it.outlived.set(it.refused_at.get());
+                it.seen = self.looked_at()
             }
             Verdict::WasThere(at) => it.seen = at,
             Verdict::Undecided | Verdict::Gone => return verdict,
@@ -269,29 +252,31 @@ impl Visit {
             return self.undated_stamp(it, writer, (master, clock.is_expected()), now);
         }
         it.undated = None;
-        let sign = self.visitor.borrow().seen(dates);
+        let may_hide_close = self.visitor.borrow().may_hide_close(dates.date);
         // If its close may be stuck, the door keeps no write behind it. So one of the same date counts as later.
-        let tie = Duration::from_nanos(u64::from(it.seen < dates.date));
-        Stamp {
-            date: clock.at(dates.date),
-            seen: earlier(on_clock(clock, sign, it.seen), tie).max(it.outlived.get()),
-            deadline: match it.has_no_grace {
-                true => Time(0),
-                // A hidden pause may lie between any two times, so the grace is counted from its start.
-                false => clock.warily_at(earlier(dates.deadline, GRACE)) + GRACE,
-            },
-            sent: clock.counting_on(
-                last_sure(sign, it.seen).max(dates.date),
-                now.max(self.looked_at()),
-            ),
+        let tie = Duration::from_nanos(u64::from(it.seen <= dates.date && may_hide_close));
+        let stamp = clock.translate(Stamp {
+            date: dates.date,
+            seen: it.seen,
+            deadline: dates.deadline,
+            sent: now.max(self.looked_at()),
             writer,
             is_repeat: it.is_repeat,
             follows: None,
             undated: None,
+        });
+        Stamp {
+            seen: earlier(stamp.seen, tie).max(it.outlived.get()),
+            deadline: if it.has_no_grace {
+                Time(0)
+            } else {
+                stamp.deadline
+            },
+            ..stamp
         }
     }
 
-    /// For a write from when this door had no clock of the cluster's, as below feature level 9. Once that `has_dates`,
+    /// For a write from when the cluster was below feature level 9. Once that `has_dates`,
     /// none may undo a newer one, so there is no grace, and what its master may have forgotten always counts.
     #[cold]
     fn undated_stamp(

@@ -1,6 +1,11 @@
 //! Expected failures, against the scripted cluster.
 
 use crate::doubts::{HANG_UP, Rig, TIMEOUT};
+use crate::giving_up::await_clients;
+use crate::late::{NEW, PATIENCE};
+use crate::rig::{self, sleep};
+use crate::yielding::send_and_close;
+use std::sync::atomic::Ordering::SeqCst;
 
 /// Its first attempt gets no answer and has not run, and every later one finds no memory. Without a client's
 /// own `ONCE`, the proxy has that settled, and answers `-OOM`.
@@ -18,4 +23,25 @@ fn known_bug_a_write_across_slots_within_its_own_once_stays_in_doubt_on_full_mem
     let sent_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis();
     let reply = (rig.connect()).ask(&format!("ONCE me 1 0 {sent_ms} MSET a 1 b 2"), 1);
     assert!(reply == "-OOM full", "the write was not settled: {reply}");
+}
+
+/// Its first reading of the cluster's time moves all earlier dates forward by that pause.
+#[test]
+#[should_panic(expected = "an older value has come back")]
+fn known_bug_a_proxy_that_hides_a_pause_before_it_first_has_the_time_dates_writes_too_late() {
+    let first = rig::Rig::real(|_| {}, |_| None);
+    first.nodes.are_in_doubt.store(true, SeqCst);
+    let rig = first.other_proxy();
+    send_and_close(rig.connect(), "SET k old");
+    sleep(PATIENCE / 10);
+    rig.hide_pause(|| {
+        assert_eq!(rig.nodes.port.ask("SET k new"), "+OK");
+        sleep(PATIENCE);
+    });
+    first.nodes.are_in_doubt.store(false, SeqCst);
+    assert!(await_clients(&rig, 0, 60));
+    assert!(
+        rig.connect().ask("GET k", 1) == NEW,
+        "an older value has come back"
+    );
 }

@@ -1,7 +1,7 @@
 //! A pending read, a poll or a look proves nothing about a socket that it has not examined (rule: no-late-writes).
 
 use crate::giving_up::await_clients;
-use crate::late::{NEW, PATIENCE};
+use crate::late::{Fault, NEW, Node, PATIENCE, fill};
 use crate::rig::{Connection, EVENTS_MAX, Rig, SETTING, Setting, for_each, sleep};
 use crate::yielding::send_and_close;
 use std::sync::Arc;
@@ -153,4 +153,43 @@ fn a_prompt_write_after_a_long_silence_is_not_left_out_for_an_addition() {
     other.connect().ask("APPEND k more", 1);
     assert!(await_clients(&rig, 0, 60));
     assert_eq!(rig.connect().ask("GET k", 1), "$3 old");
+}
+
+#[test]
+fn while_no_node_tells_the_time_a_write_waits_and_then_keeps_its_date() {
+    in_all_settings(|is_tcp| {
+        let first = roomy_proxy();
+        first.nodes.are_in_doubt.store(true, SeqCst);
+        let rig = Rig::before(first.nodes.clone(), |it| it.timeout = PATIENCE * 10);
+        for command in ["SET k 1", "FLUSHALL", "MSET a 1 b 1"] {
+            let reply = rig.connect_by(is_tcp).ask(command, 1);
+            assert!(reply.starts_with("-UNAVAILABLE"), "{reply}");
+        }
+        assert_eq!(rig.connect_by(is_tcp).ask("GET k", 1), "$-1");
+        send_and_close(rig.connect_by(is_tcp), "SET k unread");
+        abandon_and_go_on(crowd(&rig, is_tcp, 20), &rig);
+        assert!(rig.seen("SET").is_empty());
+        first.nodes.are_in_doubt.store(false, SeqCst);
+        assert_none_is_undone(&rig, 20);
+        assert_eq!(rig.connect().ask("GET k", 1), "$6 unread");
+    })
+}
+
+/// All that comes in a hidden pause has one date, and so has the client's last sign of life.
+#[test]
+fn a_write_with_a_stuck_close_undoes_no_confirmed_one_of_the_same_date() {
+    for_each([false, true], |is_newer_first| {
+        let node = Node::new(Fault::Refuses);
+        let mut clients = [(); 2].map(|()| node.rig.connect());
+        clients.iter_mut().for_each(|it| _ = it.ask("PING", 1));
+        clients.rotate_left(is_newer_first.into());
+        let [mut older, mut newer] = clients;
+        node.rig.hide_pause(|| {
+            older.ask("SET k old", 0);
+            fill(&mut older);
+            drop(older);
+            newer.ask("SET k new", 0);
+        });
+        node.assert_newer_value_stays(newer);
+    })
 }

@@ -64,6 +64,7 @@ pub(super) struct Surroundings {
     /// The world's time, in which the proxy's own clock has stood still during the `hidden` pauses.
     pub now: Cell<Time>,
     hidden: RefCell<Vec<Range<Time>>>,
+    is_coarse: bool,
     timeout: Duration,
     nodes: RefCell<Vec<Node>>,
     owners: RefCell<BTreeMap<Slot, Option<Node>>>,
@@ -122,6 +123,7 @@ impl Proxy {
             origin: Instant::now(),
             now: Cell::new(cx.now),
             hidden: RefCell::default(),
+            is_coarse: index == 1,
             timeout: cx.timeout() * REQUEST_TIMEOUTS,
             nodes: RefCell::default(),
             owners: RefCell::new(slots.iter().map(|&slot| (slot, None)).collect()),
@@ -327,8 +329,8 @@ impl Surroundings {
     pub fn own(&self, time: Time) -> Time {
         let hidden = self.hidden.borrow();
         let missed: Duration = hidden.iter().map(|it| it.end.min(time) - it.start).sum();
-        // What has come meanwhile is dated on resuming, quickly but in its order.
-        earlier(time, missed - missed / 1000)
+        // What has come meanwhile is dated on resuming, quickly but in its order. A coarse clock gives it all one date.
+        earlier(time, missed - missed / 1000 * u32::from(!self.is_coarse))
     }
 
     pub fn link(&self, node: Node, lane: Lane) -> Link {
@@ -376,7 +378,7 @@ impl Surroundings {
         for node in asked {
             let this = Rc::downgrade(self);
             let time = move || this.upgrade().map_or(Time(0), |it| it.time());
-            self.clock.ask(node, &self.link(node, Lane::Other), time);
+            machine::ask_time(&self.clock, node, &self.link(node, Lane::Other), time);
         }
     }
 

@@ -491,3 +491,42 @@ fn a_write_does_not_follow_a_newer_trade_that_has_waited_at_a_home_with_a_fast_c
         expect_a_trade_to_outlast(world, (home, far), b"SET", stamp);
     });
 }
+
+/// A client's write stands in a long line when the master stalls, and the client hangs up at once
+/// (rule: overload-drops-the-given-up).
+pub fn master_stalls_before_a_close(world: &mut World) {
+    let subject @ Subject { master, .. } = settled_subject(world);
+    let key = key_beside(world, subject);
+    let clients = Vec::from_iter((0..200).map(|_| world.listen(master, "PING")));
+    for &client in &clients {
+        await_replies(world, client, 1);
+    }
+    let (&writer, crowd) = clients.split_last().unwrap();
+    world.pause(master, Step::Receive, FOREVER);
+    for &client in crowd {
+        world.say_words(client, &[b"EVAL", b"for i = 1, 20000 do end", b"0"]);
+    }
+    world.say(writer, &format!("INCR {key}"));
+    world.run_for(MS * 10);
+    world.resume(master);
+    world.pause(master, Step::Send, MS * 100);
+    world.run_for(MS);
+    world.hang_up(writer);
+    if await_replies(world, writer, 2) != Some(Reply::Integer(1)) {
+        Promise::Recovery.fail(format!(
+            "{key} was not written, although its client hardly waited"
+        ));
+    }
+}
+
+/// No master is declared dead for that stall.
+pub fn patient(seed: u64) -> Setup {
+    let mut setup = without_pulses(seed);
+    setup.timing.failure_timeout = SECOND;
+    setup
+}
+
+#[test]
+fn a_stall_of_its_master_is_no_wait_of_a_client() {
+    play_with(patient, master_stalls_before_a_close);
+}

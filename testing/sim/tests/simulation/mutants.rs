@@ -454,6 +454,7 @@ fn script(mutant: Mutant) -> Option<Script> {
                 late::a_client_goes_on_without_its_reply,
             ));
         }
+        WaitLastsUntilNoticed => return Some((late::patient, late::master_stalls_before_a_close)),
         PopWithoutLook => late::waiter_is_left_by_a_silent_proxy,
         RemovalPassesWaiter => late::waiter_returns_from_a_paused_proxy,
         OvertakeRefused => late::pipeline_meets_a_slow_replay,

@@ -8,6 +8,7 @@ use scatterback_resp::parser::{Parsed, Parser};
 use scatterback_resp::slot::SLOT_COUNT;
 use std::io::{self, Write};
 use std::net::{Shutdown, SocketAddr};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -29,6 +30,9 @@ pub struct Layout {
 
 pub struct Nodes {
     pub layout: Layout,
+    is_at_old_level: bool,
+    /// They answer nil when they are asked for the steady time.
+    pub are_in_doubt: AtomicBool,
     script: Box<Script>,
     pub port: Arc<Port>,
     pub map: Arc<Mutex<Map>>,
@@ -93,6 +97,8 @@ impl Nodes {
     pub fn new(layout: Layout, script: Box<Script>) -> Arc<Nodes> {
         Arc::new(Nodes {
             layout,
+            is_at_old_level: SETTING.get() == Setting::OldLevel,
+            are_in_doubt: AtomicBool::new(false),
             script,
             port: Port::start(SETTING.get() == Setting::OldLevel).into(),
             map: Arc::default(),
@@ -153,6 +159,7 @@ impl Nodes {
                     *queued += &format!("{command},");
                     "+QUEUED".into()
                 }
+                ("CLIENT CLOCK STEADY", _) if self.are_in_doubt.load(SeqCst) => "$-1".into(),
                 _ if command.starts_with("CLIENT CLOCK") => request(command).run(),
                 (_, None) => match command.strip_prefix("CLUSTER NEXTMAP ") {
                     Some(digest) => self.next_map(node, digest.parse().unwrap()),
@@ -218,7 +225,11 @@ impl Nodes {
             text += &format!("\r\n:{last}\r\n:{owner}");
         }
         // Scripted nodes name no feature level, like those of release 0.5.0.
-        let level = if self.layout.confines_scripts { 11 } else { 9 };
+        let level = match self.is_at_old_level {
+            true => 8,
+            false if self.layout.confines_scripts => 11,
+            false => 9,
+        };
         if self.layout.is_real {
             text += &format!("\r\n:864\r\n*0\r\n:{level}");
         }
