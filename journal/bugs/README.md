@@ -96,6 +96,8 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 
 - [given-up-three-ways](given-up-three-ways.md): Clients that had hardly waited were taken to have given up
 - [hidden-pause-keeps-client](hidden-pause-keeps-client.md): A hidden pause kept a client present that had left
+- [convoy-word](convoy-word.md): A script ran six times if its own error began with `CONVOY`
+- [comma-in-a-time](comma-in-a-time.md): `60,000ms` was read as 60 ms
 - [large-trade-never-ends](large-trade-never-ends.md): A large request across slots never ended on a busy machine
 - [only-room-is-shunned](only-room-is-shunned.md): Slots waited although a shunned node had room for them
 - [rate-read-from-excerpt](rate-read-from-excerpt.md): `CONFIG SET disk-rate` read only the start of its value
