@@ -136,11 +136,15 @@ pub fn run_once<'a, 'log>(
         none => {
             call.ledger.begun += 1;
             // The lost receipts may be of requests from a fast clock (rule: scars-refuse-what-is-lost).
-            let is_lost = none.is_err() && !Mutant::LostReceiptIsAbsent.is_on();
-            let lead_ms = || u64::from(!id.is_newer_than_losses(&call.keys)) * lead_ms_max;
-            let lost_ms = is_lost.then(|| wounded_until_ms(&call.keys) + lead_ms());
+            let (stored_ms, keys) = (dedup_watermark_ms(&mut call.keys)?, &call.keys);
+            let lost_ms = match none {
+                Err(_) if !Mutant::LostReceiptIsAbsent.is_on() => Some(wounded_until_ms(keys)),
+                _ if Mutant::EndedScarSparesReceipts.is_on() => None,
+                _ => keys.losses().ended_until_ms(keys.slot(), 0, stored_ms),
+            };
+            let lead_ms = || u64::from(!id.is_newer_than_losses(keys)) * lead_ms_max;
             Receipts {
-                dedup_watermark_ms: dedup_watermark_ms(&mut call.keys)?.max(lost_ms.unwrap_or(0)),
+                dedup_watermark_ms: stored_ms.max(lost_ms.map_or(0, |it| it + lead_ms())),
                 ..Receipts::default()
             }
         }

@@ -85,7 +85,8 @@ pub enum Kind {
     Patch = 13,
     /// Says which keys a lost part of a log may have held: see [`crate::scar`]. It needs level 9.
     Scar = 16,
-    /// Stands in the place of a value that a loss has made unknown. It needs level 9 too.
+    /// Stands in the place of a value that a loss has made unknown. It needs level 9 too, and level 12 in the
+    /// place of a promise.
     Lost = 17,
 }
 

@@ -65,14 +65,23 @@ fn require_pages(keys: &mut View, pages: Pages, number: u64, level_above: u8) ->
 pub fn is_suspect(entry: &Entry, log: &Log) -> bool {
     let bound = log.scars(entry.slot).map(|it| it.bound());
     let may_be_covered = || id_of(entry).is_some_and(|id| Some(Seq(id)) < bound);
+    let may_be_made =
+        || !entry.key.starts_with(&hidden_tag(entry.slot)) && log.is_intent(entry.slot, entry.key);
     FarTies::are_broken(entry.ties, log.losses())
-        || entry.kind.is_key() && bound.is_some() && log.is_lost(entry.slot, entry.key)
+        || bound.is_some()
+            && (entry.kind.is_key() || may_be_made())
+            && log.is_lost(entry.slot, entry.key)
         || may_be_covered()
 }
 
 fn id_of(entry: &Entry) -> Option<u64> {
     let id = (entry.value.first_chunk()).filter(|_| entry.kind == Kind::Root)?;
     Some(u64::from_le_bytes(*id))
+}
+
+/// The key of the entry that also shows whether the slot's scars may have been ended.
+pub fn dedup_watermark_key(slot: Slot) -> Vec<u8> {
+    [&hidden_tag(slot)[..], b"h"].concat()
 }
 
 /// What becomes of the keys that are still refused.
@@ -203,6 +212,7 @@ impl Ending {
                     false
                 }
                 (Stage::Keys, Kind::Receipts) => log.is_lost(slot, entry.key),
+                (Stage::Keys, _) if log.scars(slot).is_some_and(|it| it.has(entry.key)) => false,
                 (Stage::Keys, _) => is_suspect(&entry, log),
             };
             (self.found).extend(is_wanted.then(|| Found::of(&entry)));
@@ -267,7 +277,8 @@ impl Ending {
             let is_withheld = FarTies::are_broken(entry.ties, log.losses());
             let must_change = is_withheld || found.other_sum.is_some();
             let is_refused = must_change || log.is_lost(slot, &found.key);
-            if is_refused && (self.remedy == Remedy::Delete || !entry.kind.is_key()) {
+            let can_be_served = entry.kind.is_key() || entry.kind == Kind::Tombstone;
+            if is_refused && (self.remedy == Remedy::Delete || !can_be_served) {
                 self.last_write = append(log, slot, &[Write::tombstone(&found.key)])?;
                 (!is_hidden).then(|| tell(Fate::Deleted, &found.key));
             } else if is_refused {
@@ -282,9 +293,10 @@ impl Ending {
         Ok(())
     }
 
-    /// The dedup watermark takes over from the scars what they have said of receipts.
+    /// The dedup watermark takes over from the scars what they have said of receipts and verdicts. To drop a lost
+    /// decision undoes its commit, whose keys have been deleted if they are not to be served.
     fn drop_scar(&mut self, log: &mut Log) -> Result<(), Busy> {
-        let (slot, key) = (self.slot, [&hidden_tag(self.slot)[..], b"h"].concat());
+        let (slot, key) = (self.slot, dedup_watermark_key(self.slot));
         let stored = log.get(slot, &key).and_then(|it| it.value.try_into().ok());
         let at_ms = (log.losses().wounded_until_ms(slot)).max(stored.map_or(0, u64::from_le_bytes));
         let watermark = Write {

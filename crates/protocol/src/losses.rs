@@ -1,5 +1,6 @@
 //! Which slots have had writes given up.
 
+use crate::trade::TradeId;
 use crate::{LogId, SegmentId, Slot, SlotRange};
 use minicbor::{Decode, Encode};
 use std::sync::Arc;
@@ -57,6 +58,18 @@ impl Losses {
     pub fn wounded_until_ms(&self, slot: Slot) -> u64 {
         let times = self.wounds_of(slot, 0).map(|it| it.until_ms);
         times.max().unwrap_or(0)
+    }
+
+    /// The same for the scars that may have been ended, since the slot has this dedup watermark. An ending raises that
+    /// to the time of their loss. Nothing then says which receipts and verdicts they have covered.
+    pub fn ended_until_ms(&self, slot: Slot, since: u32, dedup_watermark_ms: u64) -> Option<u64> {
+        let times = self.wounds_of(slot, since).map(|it| it.until_ms);
+        times.filter(|&it| it <= dedup_watermark_ms).max()
+    }
+
+    /// Whether a loss with scars has struck the trade's home since it began. No earlier one can have had its verdict.
+    pub fn have_wounded(&self, trade: TradeId) -> bool {
+        (self.wounds_of(trade.home, trade.wounds_before()).next()).is_some()
     }
 
     pub fn has_wound(&self, log: LogId, part: SegmentId) -> bool {

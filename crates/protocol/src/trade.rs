@@ -76,6 +76,13 @@ pub struct TradeId {
     pub wounds: Option<std::num::NonZeroU32>,
 }
 
+impl TradeId {
+    /// How many wounds its home knew of.
+    pub fn wounds_before(self) -> u32 {
+        self.wounds.map_or(0, u32::from)
+    }
+}
+
 /// Names one unbroken hold on some keys.
 pub type LoanId = (LogId, u64);
 

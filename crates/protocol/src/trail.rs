@@ -33,12 +33,15 @@ pub struct Changes {
     /// Only if `through` is the present: the slots that the log's master serves, with their slot epochs.
     #[n(4)]
     pub served: Vec<(SlotRange, AssignmentId)>,
-    /// All of [`crate::losses::Losses`].
+    /// The slots of all losses after which older values are served.
     #[n(5)]
     pub losses: Vec<SlotRange>,
     /// It gives the dates of the entries' deadlines.
     #[cbor(n(20), default)]
     pub calendar: crate::steady::Calendar,
+    /// All losses with scars. Release 0.6.0 does not send them.
+    #[cbor(n(21), default)]
+    pub wounds: Vec<crate::losses::Wound>,
 }
 
 /// How far a log is saved, which is all that any client has been told of (rule: snapshots-share-an-instant).

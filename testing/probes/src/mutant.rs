@@ -578,6 +578,12 @@ listed_enum! {
         LostVerdictIsAbort,
         /// A request whose receipt may be lost runs again (rule: scars-refuse-what-is-lost).
         LostReceiptIsAbsent,
+        /// The keys of a trade whose verdict is lost are only withheld (rule: scars-refuse-what-is-lost).
+        LostVerdictLeavesNoScar,
+        /// A trade without a verdict counts as aborted once its home's scars have ended (rule: scars-refuse-what-is-lost).
+        EndedScarSparesVerdicts,
+        /// A request from a fast clock runs again once its slot's scars have ended (rule: scars-refuse-what-is-lost).
+        EndedScarSparesReceipts,
         /// A snapshot has the older values of refused keys (rule: scars-refuse-what-is-lost).
         SnapshotIgnoresScars,
         /// A value that is made from one with ties has none (rule: no-torn-transactions).

@@ -94,6 +94,7 @@ fn changes(
     request.reply.bulk(encode(&Changes {
         log,
         losses,
+        wounds: request.host.log().losses().wounds().into(),
         calendar: request.host.calendar(),
         ..changes
     }));

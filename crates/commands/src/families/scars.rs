@@ -5,6 +5,7 @@ use crate::arguments::Keyword;
 use crate::gate;
 use crate::outcome::{Cause, Outcome, SYNTAX, Stop, refused};
 use crate::request::Request;
+use crate::trades::may_get_scar;
 use crate::view::{LOOKUP_WORK, check_work};
 use scatterback_datatypes::Call;
 use scatterback_datatypes::scan::Scan;
@@ -52,10 +53,19 @@ pub fn scars(request: &mut Request) -> Outcome {
     }
 }
 
-/// Replies with the next cursor, the number of the slot's scars, and some keys. `IFTORN` fails for all others.
-fn scan(request: &mut Request, slot: Slot, cursor: u32) -> Outcome {
+/// The slot must know all of its refused keys.
+fn admit(request: &mut Request, slot: Slot) -> Outcome {
     request.admit_replayed(slot)?;
     request.confirm(Some(slot))?;
+    match may_get_scar(request.host.log(), slot) {
+        true => Err(Stop::Held(slot, Cause::NotReady)),
+        false => Ok(()),
+    }
+}
+
+/// Replies with the next cursor, the number of the slot's scars, and some keys. `IFTORN` fails for all others.
+fn scan(request: &mut Request, slot: Slot, cursor: u32) -> Outcome {
+    admit(request, slot)?;
     let log = &*request.host.log();
     let (mut next, mut work, mut keys) = (Some(cursor), 0, Vec::new());
     let has_had_loss = log.losses().counts() != (0, 0) || log.last_seq().era() > 0;
@@ -78,8 +88,7 @@ fn scan(request: &mut Request, slot: Slot, cursor: u32) -> Outcome {
 /// Takes one step. Replies with whether that was the last, how many keys it has had served, and those that it has
 /// deleted.
 fn end(request: &mut Request, slot: Slot, remedy: Remedy) -> Outcome {
-    request.admit_replayed(slot)?;
-    request.confirm(Some(slot))?;
+    admit(request, slot)?;
     gate::enter(true, request.host)?.ok_or(Stop::Held(slot, Cause::Backlog))?;
     let (log, shared, wall_ms) = (
         request.host.log(),

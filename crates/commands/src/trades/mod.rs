@@ -43,7 +43,7 @@ mod settling;
 pub use convoy::{Ticket, drive};
 pub use home::{across, run};
 pub use run::Run;
-pub(crate) use settling::trade_of_verdict;
+pub(crate) use settling::{may_get_scar, trade_of_verdict};
 
 use crate::host::{Access, Host, Writes};
 use crate::outcome::Stop;

@@ -8,6 +8,7 @@ use crate::gate;
 use crate::host::{Host, Writes};
 use crate::shared::Shared;
 use scatterback_keyspace::check::in_doubt;
+use scatterback_keyspace::scars::dedup_watermark_key;
 use scatterback_log::{Gap, Kind, Log, Write, decision_key, hidden_tag};
 use scatterback_probes::Mutant;
 use scatterback_protocol::message::{decode, encode};
@@ -207,7 +208,7 @@ pub fn answer(
         Kind::Verdict => TradeStep::Commit,
         // (rule: no-torn-transactions)
         _ if host.log().losses().has_struck(trade.home, trade.losses) => TradeStep::Unknown,
-        _ if may_have_lost_verdict(trade, host.log()) => TradeStep::Unknown,
+        _ if may_have_lost_verdict(trade, final_above, host)? => TradeStep::Unknown,
         // The map that shows the loss may be yet to come.
         _ if matches!(
             host.log().gap(trade.home),
@@ -222,12 +223,37 @@ pub fn answer(
     Some(())
 }
 
-/// No lost part has the verdict of a trade that began after its loss (rule: scars-refuse-what-is-lost).
-fn may_have_lost_verdict(trade: TradeId, log: &Log) -> bool {
-    let mut later = (log.losses()).wounds_of(trade.home, trade.wounds.map_or(0, u32::from));
-    later.next().is_some()
-        && log.is_lost(trade.home, &verdict_key(trade))
-        && !Mutant::LostVerdictIsAbort.is_on()
+/// Whether a scar covers the verdict, or may have done so until it was ended (rule: scars-refuse-what-is-lost).
+fn may_have_lost_verdict(
+    trade: TradeId,
+    final_above: Option<Seq>,
+    host: &mut dyn Host,
+) -> Option<bool> {
+    let (home, key) = (trade.home, dedup_watermark_key(trade.home));
+    if !host.log().losses().have_wounded(trade) || Mutant::LostVerdictIsAbort.is_on() {
+        return Some(false);
+    }
+    if host.log().is_lost(home, &verdict_key(trade)) {
+        return Some(true);
+    }
+    settled_kind(home, &key, final_above, host)?;
+    let log = &*host.log();
+    let stored = log.unless_lost(home, &key, settled(log, home, &key, final_above).ok()?);
+    let at_ms = stored.map_or(0, |it| {
+        it.value.try_into().map_or(u64::MAX, u64::from_le_bytes)
+    });
+    let ended = (log.losses()).ended_until_ms(home, trade.wounds_before(), at_ms);
+    Some(ended.is_some() && !Mutant::EndedScarSparesVerdicts.is_on())
+}
+
+/// Whether the slot has a promise that may yet turn out to have lost its verdict.
+pub fn may_get_scar(log: &Log, slot: Slot) -> bool {
+    let (first, last) = (slot, slot);
+    log.promises(SlotRange { first, last }).any(|(_, commit)| {
+        promised_to(log, slot, commit).is_some_and(|it| log.losses().have_wounded(it))
+            && log.outcome(slot, commit).is_none()
+            && !log.is_lost(slot, &decision_key(slot, commit))
+    })
 }
 
 /// As [`in_doubt`], but a key that the trade may have made is refused too.
@@ -236,6 +262,35 @@ fn in_doubt_or_lost(slot: Slot, current: Write) -> Write {
         true => Write::lost(current.key),
         false => in_doubt(slot, current),
     }
+}
+
+/// For a promise whose verdict may be lost. It gets a lost decision, which is a scar and leaves its intents as they
+/// are (rule: scars-refuse-what-is-lost). If the operator has asked for older values, its keys are only withheld.
+fn give_up(
+    trade: TradeId,
+    (slot, commit): (Slot, u64),
+    host: &mut dyn Host,
+    shared: &mut Shared,
+) -> Option<()> {
+    let (losses, level) = (host.log().losses(), shared.feature_level);
+    if level >= Some(FeatureLevel::RELEASE_0_7) && !Mutant::LostVerdictLeavesNoScar.is_on() {
+        if losses.have_wounded(trade) {
+            let key = decision_key(slot, commit);
+            gate::append_note(slot, &[Write::lost(&key)], true, host)?;
+            shared.trades.note_freed(slot);
+            return Some(());
+        }
+        // It asks again, and the map will then show which kind of loss it was.
+        if !losses.has_struck(trade.home, trade.losses) {
+            return Some(());
+        }
+    }
+    gate::enter(true, host).ok()??;
+    let amend = match level >= Some(FeatureLevel::RELEASE_0_6) {
+        true => in_doubt_or_lost,
+        false => in_doubt,
+    };
+    (host.log().give_up_promise(slot, commit, amend)).then_some(())
 }
 
 /// Carries out what the home has said.
@@ -272,14 +327,12 @@ pub fn apply(
         if !is_commit && host.log().is_lost(slot, &key) {
             return Some(());
         }
-        if *step == TradeStep::Unknown {
-            gate::enter(true, host).ok()??;
-            let amend = match shared.feature_level >= Some(FeatureLevel::RELEASE_0_6) {
-                true => in_doubt_or_lost,
-                false => in_doubt,
-            };
-            return (host.log().give_up_promise(slot, commit, amend)).then_some(());
-        }
+        let is_commit = match (step, host.log().outcome(slot, commit)) {
+            (TradeStep::Unknown, None) => return give_up(trade, (slot, commit), host, shared),
+            // It was told while it could not write, and readers have gone by that.
+            (TradeStep::Unknown, Some(counts)) => counts,
+            _ => is_commit,
+        };
         if !is_commit {
             shared.written.retract(trade);
         }

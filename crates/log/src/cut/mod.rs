@@ -133,6 +133,8 @@ impl Cutter {
         };
         self.logs.insert(changes.log, (floor, changes.through));
         self.losses.add(0, &changes.losses);
+        let wounds = (0..).zip(&changes.wounds).skip(self.losses.wounds().len());
+        wounds.for_each(|(after, it)| self.losses.add_wound(after, it.clone()));
         for entry in each_entry(&changes.entries) {
             self.traces.note(entry);
             if (self.slots.get(&entry.slot())).is_some_and(|it| it.state != State::Uncopied) {

@@ -7,6 +7,8 @@ use scatterback_format::intent::Intent;
 use scatterback_probes::Mutant;
 use scatterback_protocol::Seq;
 use scatterback_protocol::losses::Losses;
+use scatterback_protocol::message::decode;
+use scatterback_protocol::trade::TradeId;
 use scatterback_protocol::trail::CopiedAt;
 use std::collections::BTreeMap;
 
@@ -41,9 +43,9 @@ impl Patch<'_> {
         &'e mut self,
         copy: &'e [u8],
     ) -> impl Iterator<Item = Result<Entry<'e>, &'e [u8]>> {
-        for entry in
-            each_entry(copy).filter(|it| matches!(it.kind(), Kind::Decision | Kind::Promise))
-        {
+        let may_decide =
+            |it: &Encoded| matches!(it.kind(), Kind::Decision | Kind::Promise | Kind::Lost);
+        for entry in each_entry(copy).filter(may_decide) {
             self.kept
                 .entry(entry.key().into())
                 .or_insert_with(|| entry.bytes().into());
@@ -58,8 +60,9 @@ impl Patch<'_> {
             let it = this.current(stored.decode());
             let is_lost =
                 this.is_lost(stored.decode(), &scars) && !Mutant::SnapshotIgnoresScars.is_on();
-            let is_clients = it.kind.is_key()
-                || it.kind == Kind::Lost && !it.key.starts_with(&hidden_tag(it.slot));
+            let is_unknown = it.kind == Kind::Lost || is_lost && stored.kind() == Kind::Intent;
+            let is_clients =
+                it.kind.is_key() || is_unknown && !it.key.starts_with(&hidden_tag(it.slot));
             match it.kind == Kind::Scar || is_shown(&it, &this.cut.losses) && !is_lost {
                 true => Some(Ok(it)),
                 false => is_clients.then_some(Err(it.key)),
@@ -67,14 +70,27 @@ impl Patch<'_> {
         })
     }
 
-    /// Whether a scar covers the entry, or the decision of its intent (rule: scars-refuse-what-is-lost).
+    /// Whether a scar covers the entry, or nothing says whether its intent counts (rule: scars-refuse-what-is-lost).
     fn is_lost(&self, entry: Entry, scars: &SlotScars) -> bool {
         scars.cover(entry.slot, entry.key, Some(entry.seq))
             || Intent::of(&entry).is_some_and(|intent| {
                 let key = decision_key(entry.slot, intent.commit);
                 let decision = self.kept.get(&key[..]).and_then(|it| each_entry(it).next());
                 scars.cover(entry.slot, &key, decision.map(Encoded::seq))
+                    || decision.is_some_and(|it| self.may_lack_verdict(it.decode()))
             })
+    }
+
+    /// The slot's master may have yet to hear that its promise's verdict is lost.
+    fn may_lack_verdict(&self, decision: Entry) -> bool {
+        let losses = &self.cut.losses;
+        let is_struck =
+            |it: TradeId| losses.have_wounded(it) || losses.has_struck(it.home, it.losses);
+        match decision.kind {
+            Kind::Promise if self.cut.counted.contains(decision.value) => false,
+            Kind::Promise => decode(decision.value).is_ok_and(is_struck),
+            kind => kind == Kind::Lost,
+        }
     }
 
     fn current<'e>(&self, entry: Entry<'e>) -> Entry<'e> {
@@ -99,8 +115,13 @@ fn is_shown(entry: &Entry, losses: &Losses) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Cutter;
     use scatterback_format::entry::{Ties, Write};
-    use scatterback_protocol::{AssignmentId, Slot};
+    use scatterback_protocol::losses::{LOST_END, Wound};
+    use scatterback_protocol::message::encode;
+    use scatterback_protocol::trail::Changes;
+    use scatterback_protocol::{AssignmentId, LogId, Slot, SlotRange};
+    use std::num::NonZeroU32;
 
     #[test]
     fn a_cut_names_the_withheld_keys_that_it_leaves_out() {
@@ -118,5 +139,83 @@ mod tests {
         let mut patch = cut.patch(Slot::at(0));
         let keys = Vec::from_iter(patch.apply(&copy).map(|it| it.map(|it| it.key)));
         assert_eq!(keys, [Ok(&b"good"[..]), Err(&b"torn"[..])]);
+    }
+
+    /// What a cut has of a trade that has changed one key and made another, with this in its decision's place.
+    fn traded(cut: &Cut, decision: Kind, trade: TradeId) -> Vec<String> {
+        let (slot, mut copy) = (Slot::at(0), Vec::new());
+        let mut add = |kind, key: &[u8], value: &[u8]| {
+            let write = Write {
+                kind,
+                value,
+                ..Write::tombstone(key)
+            };
+            let start = copy.len();
+            copy.resize(start + write.encoded_bytes(), 0);
+            write.encode(slot, AssignmentId(1), Seq(9), true, &mut copy[start..]);
+        };
+        for (key, kind) in [(&b"changed"[..], Kind::String), (b"made", Kind::Tombstone)] {
+            let before = Write {
+                kind,
+                ..Write::tombstone(key)
+            };
+            let after = Write {
+                kind: Kind::String,
+                value: b"=new",
+                ..before
+            };
+            add(Kind::Intent, key, &Intent::encode(5, [before, after]));
+        }
+        add(decision, &decision_key(slot, 5), &encode(&trade));
+        let mut patch = cut.patch(slot);
+        Vec::from_iter(patch.apply(&copy).map(|it| match it {
+            Ok(it) => format!("{}{}", it.key.escape_ascii(), it.value.escape_ascii()),
+            Err(key) => format!("no {}", key.escape_ascii()),
+        }))
+    }
+
+    #[test]
+    fn a_cut_leaves_out_the_keys_of_a_trade_whose_verdict_may_be_lost() {
+        let (home, refused) = (Slot::at(0), ["no changed", "no made"]);
+        let trade = TradeId {
+            began_ms: 1,
+            log: LogId(1),
+            number: 1,
+            home,
+            losses: 0,
+            wounds: None,
+        };
+        assert_eq!(traded(&Cut::default(), Kind::Promise, trade), ["changed"]);
+        assert_eq!(traded(&Cut::default(), Kind::Lost, trade), refused);
+
+        let wound = Wound {
+            log: LogId(1),
+            parts: vec![LOST_END],
+            slots: vec![SlotRange::ALL],
+            until_ms: 2,
+        };
+        let mut cutter = Cutter::new(vec![home]);
+        cutter.hear(
+            &Changes {
+                wounds: vec![wound],
+                ..Changes::default()
+            },
+            |_, _| (),
+        );
+        let mut cut = Cut {
+            losses: cutter.losses,
+            ..Cut::default()
+        };
+        assert_eq!(traded(&cut, Kind::Promise, trade), refused);
+        let later = TradeId {
+            wounds: NonZeroU32::new(1),
+            ..trade
+        };
+        assert_eq!(traded(&cut, Kind::Promise, later), ["changed"]);
+        cut.counted.insert(encode(&trade).into());
+        assert_eq!(
+            traded(&cut, Kind::Promise, trade),
+            ["changed=new", "made=new"]
+        );
     }
 }

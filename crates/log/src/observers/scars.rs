@@ -3,6 +3,9 @@
 //! A *scar* is a hidden entry that stands for one lost part of a log in one slot. It *covers* a key
 //! that the lost part may have held, unless the key has a newer entry. This is an index of the scars,
 //! which is made from the entries alone, so they follow their slots like any key.
+//!
+//! A promise whose verdict another slot has lost is replaced by a *lost decision*. That counts as a scar of the
+//! promise's slot, so whatever refuses, waits or ends for the sake of a scar does so for it too.
 
 use super::orphans::collection_of;
 use crate::store::{KeyHash, Observer, hidden_tag};
@@ -22,6 +25,17 @@ pub fn scar_key(slot: Slot, log: LogId, part: SegmentId) -> [u8; 20] {
     key[4..12].copy_from_slice(&log.0.to_le_bytes());
     key[12..].copy_from_slice(&part.0.to_le_bytes());
     key
+}
+
+fn is_scar(entry: Encoded) -> bool {
+    let hidden = || entry.key().strip_prefix(&hidden_tag(entry.slot()));
+    entry.kind() == Kind::Scar || entry.kind() == Kind::Lost && commit_of(hidden()).is_some()
+}
+
+/// The id in a decision's key, which is given without its tag.
+fn commit_of(hidden: Option<&[u8]>) -> Option<u64> {
+    let id = hidden?.strip_prefix(b"d")?;
+    id.try_into().ok().map(u64::from_le_bytes)
 }
 
 /// The scars of one slot, by their keys.
@@ -50,6 +64,11 @@ impl SlotScars {
         self.all.keys().map(Vec::as_slice)
     }
 
+    /// Whether this is one of those.
+    pub fn has(&self, key: &[u8]) -> bool {
+        self.all.contains_key(key)
+    }
+
     /// They cover no entry with this number or a higher one, and nothing of a collection or a commit with such an id.
     pub fn bound(&self) -> Seq {
         self.all.values().map(|it| it.below).max().unwrap_or(Seq(0))
@@ -60,10 +79,7 @@ impl SlotScars {
         if seq.is_none() && Mutant::ScarSparesAbsentKeys.is_on() {
             return false;
         }
-        let commit = match key.strip_prefix(&hidden_tag(slot)) {
-            Some([b'd', id @ ..]) => id.try_into().ok().map(u64::from_le_bytes),
-            _ => None,
-        };
+        let commit = commit_of(key.strip_prefix(&hidden_tag(slot)));
         // An id is lower than the numbers of all entries that have it in their keys.
         let id = collection_of(slot, key).or(commit).map(Seq);
         let newest = seq.max(id).unwrap_or(Seq(0));
@@ -127,13 +143,13 @@ impl Scars {
     }
 
     #[cold]
-    fn note(&mut self, new: Entry) {
-        let at = new.slot.index();
+    fn note(&mut self, new: Encoded) {
+        let at = new.slot().index();
         (self.slots).resize_with(self.slots.len().max(at + 1), || None);
         let scars = self.slots[at].get_or_insert_default();
-        match new.kind {
-            Kind::Scar => scars.add(&new),
-            _ => drop(scars.all.remove(new.key)),
+        match is_scar(new) {
+            true => scars.add(&new.decode()),
+            false => drop(scars.all.remove(new.key())),
         }
         self.slots[at].take_if(|it| it.all.is_empty());
     }
@@ -142,8 +158,8 @@ impl Scars {
 impl Observer for Scars {
     #[inline]
     fn observe(&mut self, _: KeyHash, old: Option<Encoded>, new: Encoded) {
-        if new.kind() == Kind::Scar || old.is_some_and(|it| it.kind() == Kind::Scar) {
-            self.note(new.decode());
+        if is_scar(new) || old.is_some_and(is_scar) {
+            self.note(new);
         }
     }
 }

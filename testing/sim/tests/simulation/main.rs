@@ -73,6 +73,7 @@ mod trades;
 mod trust;
 mod unproven;
 mod upgrades;
+mod verdicts;
 mod walks;
 mod witnesses;
 mod woken;

@@ -2,6 +2,7 @@
 
 use crate::races::{self, setup, setup_in_memory};
 use crate::stage::{threads, try_play, without_spares};
+use crate::verdicts;
 use crate::{
     circles, clocks, commits, convoys, cuts, dates, ends, events, exits, functions, handovers,
     hidden_pauses, jobs, juries, late, limits, losses, messages, old_stores, on_demand, pulses,
@@ -49,6 +50,13 @@ fn script(mutant: Mutant) -> Option<Script> {
         LostScarIsForgotten => return Some((scars::setup, scars::scar_is_lost)),
         TidyUnderScar => return Some((scars::setup, scars::decision_is_lost)),
         LostVerdictIsAbort => return Some((scars::setup, scars::verdict_is_lost)),
+        LostVerdictLeavesNoScar => return Some((verdicts::setup, verdicts::keys_are_in_doubt)),
+        EndedScarSparesReceipts => {
+            return Some((scars::setup, scars::fast_clock_asks_after_the_ending));
+        }
+        EndedScarSparesVerdicts => {
+            return Some((verdicts::setup, verdicts::home_ends_its_scars_first));
+        }
         LostReceiptIsAbsent => {
             return Some((scars::setup, scars::receipt_from_a_fast_clock_is_lost));
         }

@@ -285,6 +285,25 @@ pub fn receipt_from_a_fast_clock_is_lost(world: &mut World) {
 }
 
 #[test]
+fn a_request_from_a_fast_clock_does_not_run_again_once_the_scars_have_ended() {
+    play_with(setup, fast_clock_asks_after_the_ending);
+}
+
+pub fn fast_clock_asks_after_the_ending(world: &mut World) {
+    let subject = world.subject();
+    let now_ms = WALL_ORIGIN_MS + world.now.0 / 1_000_000;
+    let request = format!("ONCE me 1 0 {} APPEND @key only-once", now_ms + 290_000);
+    write_in_own_segment(world, subject, &request);
+    let lost = segment_with(world, subject.log, "only-once");
+    write_in_own_segment(world, subject, "SET @key later");
+    lose(world, subject, lost);
+    accept(world, subject);
+    end(world, "DELETE");
+    at_owner(world, subject, &request, "-FORGOTTEN");
+    at_owner(world, subject, "GET @key", "later");
+}
+
+#[test]
 fn an_intact_key_is_read_while_the_replay_after_a_loss_is_unfinished() {
     play_with(setup, |world| {
         world.hinder_replays(1, Fate::Lost);
@@ -419,7 +438,7 @@ fn lose_writes(world: &mut World) -> Subject {
 }
 
 /// Returns the new owner.
-fn lose(world: &mut World, subject: Subject, segment: SegmentId) -> Id {
+pub fn lose(world: &mut World, subject: Subject, segment: SegmentId) -> Id {
     // The segment's directory reaches its keeper meanwhile.
     world.run_for(SECOND * 2);
     destroy_replicas(world, subject.log, segment);
@@ -444,7 +463,7 @@ fn acceptance(world: &mut World, subject: Subject) -> AdminRequest {
 }
 
 /// It forfeits no key.
-fn accept(world: &mut World, subject: Subject) {
+pub fn accept(world: &mut World, subject: Subject) {
     for _ in 0..3 {
         let incomplete = world.operator().status().expect("one is active").incomplete;
         world.operator().accept_with_scars(&incomplete);
@@ -461,11 +480,11 @@ fn accept(world: &mut World, subject: Subject) {
     );
 }
 
-fn end(world: &mut World, remedy: &str) {
+pub fn end(world: &mut World, remedy: &str) {
     world.operator().end_scars(remedy);
 }
 
-fn slot_of(world: &World) -> Slot {
+pub fn slot_of(world: &World) -> Slot {
     world.workload.keys[0].slot
 }
 
