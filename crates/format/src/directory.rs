@@ -100,7 +100,7 @@ pub struct BlockSpan {
 }
 
 /// The runs of all of a segment's slots, or of a range of them.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Runs(Bytes);
 
 /// The start of an entry, and the checksum of the segment before it.

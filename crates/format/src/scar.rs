@@ -22,12 +22,8 @@ pub struct Scar {
 }
 
 impl Scar {
-    /// A value that cannot be read covers every key. A lost decision covers none, since its intents lead to it.
+    /// A value that cannot be read covers every key.
     pub fn of(entry: &Entry) -> Scar {
-        if entry.kind == Kind::Lost {
-            let (below, cells) = (entry.seq, Some((LogId(0), Runs::default())));
-            return Scar { below, cells };
-        }
         let cells = entry.value.split_first_chunk().and_then(|(author, runs)| {
             let runs = Runs::parse(Bytes::copy_from_slice(runs))?;
             Some((LogId(u64::from_le_bytes(*author)), runs))

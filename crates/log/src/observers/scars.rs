@@ -41,7 +41,8 @@ fn commit_of(hidden: Option<&[u8]>) -> Option<u64> {
 /// The scars of one slot, by their keys.
 #[derive(Default)]
 pub struct SlotScars {
-    all: BTreeMap<Vec<u8>, Scar>,
+    /// Each with its number. A lost decision covers no key, since its intents lead to it.
+    all: BTreeMap<Vec<u8>, (Seq, Option<Scar>)>,
     /// The id of the hold on the slot's older collections, and when it was last renewed.
     hold: Option<(Seq, u64)>,
 }
@@ -56,7 +57,8 @@ pub(crate) struct Scars {
 impl SlotScars {
     /// Takes in a scar.
     pub fn add(&mut self, entry: &Entry) {
-        self.all.insert(entry.key.into(), Scar::of(entry));
+        let scar = (entry.kind == Kind::Scar).then(|| Scar::of(entry));
+        self.all.insert(entry.key.into(), (entry.seq, scar));
     }
 
     /// The keys of their entries.
@@ -71,7 +73,7 @@ impl SlotScars {
 
     /// They cover no entry with this number or a higher one, and nothing of a collection or a commit with such an id.
     pub fn bound(&self) -> Seq {
-        self.all.values().map(|it| it.below).max().unwrap_or(Seq(0))
+        self.all.values().map(|it| it.0).max().unwrap_or(Seq(0))
     }
 
     /// Whether a lost entry may be newer than the key's own, which has this number if there is one.
@@ -83,7 +85,8 @@ impl SlotScars {
         // An id is lower than the numbers of all entries that have it in their keys.
         let id = collection_of(slot, key).or(commit).map(Seq);
         let newest = seq.max(id).unwrap_or(Seq(0));
-        (self.all.values()).any(|it| newest < it.below && it.may_hold(slot, key))
+        (self.all.values().flat_map(|it| &it.1))
+            .any(|it| newest < it.below && it.may_hold(slot, key))
     }
 }
 

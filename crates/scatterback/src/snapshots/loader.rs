@@ -90,6 +90,15 @@ impl Loader {
         };
         match loaded.with_context(|| format!("cannot write {}", quoted(key))) {
             Err(error) if is_about_one_key(&error) => Ok(Loaded::Failed(error)),
+            // A collection exists although some of its pages are refused.
+            Ok(Loaded::Existing) if self.replaces == Replaces::None => {
+                let is_refused = self.client.call(if_torn(key)).await.is_ok();
+                Ok(if is_refused {
+                    Loaded::Torn
+                } else {
+                    Loaded::Existing
+                })
+            }
             loaded => loaded,
         }
     }

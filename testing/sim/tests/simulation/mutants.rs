@@ -2,12 +2,11 @@
 
 use crate::races::{self, setup, setup_in_memory};
 use crate::stage::{threads, try_play, without_spares};
-use crate::verdicts;
 use crate::{
     circles, clocks, commits, convoys, cuts, dates, ends, events, exits, functions, handovers,
     hidden_pauses, jobs, juries, late, limits, losses, messages, old_stores, on_demand, pulses,
     racks, room, salvage, scars, second_ends, side_ports, steady_time, stranded, torn, trades,
-    witnesses, woken,
+    verdicts, witnesses, woken,
 };
 use scatterback_probes::Mutant;
 use scatterback_sim::{Failure, Promise, Setup, Sweep, World, run_seed};
