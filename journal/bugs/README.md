@@ -249,6 +249,10 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [old-member-votes-at-once](old-member-votes-at-once.md): A member with an old disk could vote before coordinators had begun to doubt the store
 - [old-node-cannot-settle](old-node-cannot-settle.md): During an upgrade, a write that was sent again got `-INDOUBT` in place of its error
 - [old-snapshot-is-torn](old-snapshot-is-torn.md): Release 0.3.0 took torn snapshots of a cluster at level 7
+- [keys-in-doubt](keys-in-doubt.md): The keys of a trade whose verdict was lost expired, were counted and listed, and could be released
+- [ended-scars-forget](ended-scars-forget.md): After `torn`, a lost verdict passed for an abort, and a lost receipt for a request that had not run
+- [snapshot-before-the-doubt](snapshot-before-the-doubt.md): A snapshot just after `accept-loss` could take a confirmed trade for aborted
+- [advice-after-a-loss](advice-after-a-loss.md): `restore` and `accept-loss` said the wrong thing about a loss
 - [once-after-a-loss](once-after-a-loss.md): After `accept-loss`, a request within `ONCE` could run twice, and a deleted key could return
 - [once-answered-without-receipt](once-answered-without-receipt.md): The proxy answered a client's `ONCE` without its receipt
 - [once-stray-given-up](once-stray-given-up.md): The proxy gave up a client's `ONCE` after one broken link

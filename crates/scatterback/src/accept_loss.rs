@@ -18,6 +18,13 @@ const EFFECT_TIMEOUT: Duration = Duration::from_secs(20);
 const OWNERS_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
+const PERHAPS_NOTHING: &str = "\
+If the log waits only because its master may still be running, nothing is lost and every key is served.
+That shows once you go on. If a part of it is missing too, the following applies.
+";
+const FOR_GOOD: &str =
+    "Going on loses the saved writes in the missing parts for good, even if their backups return.";
+const LATER_WRITES: &str = "Writes to these slots since their master died may be undone too.";
 const REFUSALS: &str = "\
 No key will be served with an older value. Each key that may have lost a write gets -TORN until it is
 overwritten or deleted, and so do scans and counts of its slot.
@@ -80,23 +87,7 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
          and run this again with --master-is-off",
         incomplete.node
     );
-    println!(
-        "Going on loses the saved writes in the missing parts for good, even if their backups return."
-    );
-    println!(
-        "{}",
-        if flags.serve_older {
-            OLDER_VALUES
-        } else {
-            REFUSALS
-        }
-    );
-    if !flags.serve_older && !incomplete.end_proven {
-        println!("{ALL_KEYS}");
-    }
-    if flags.later_writes_too {
-        println!("Writes to these slots since their master died may be undone too.");
-    }
+    println!("{}", describe_effects(incomplete, flags).join("\n"));
     if !flags.yes {
         print!("Type the log's number to go on: ");
         std::io::stdout().flush()?;
@@ -127,6 +118,21 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
         println!("So its keys are not all served yet. To give that up too, run this again.");
     }
     Ok(())
+}
+
+fn describe_effects(log: &IncompleteLog, flags: &Flags) -> Vec<&'static str> {
+    let lines = [
+        (
+            log.master_may_run && log.missing_segments.is_empty(),
+            PERHAPS_NOTHING,
+        ),
+        (true, FOR_GOOD),
+        (flags.serve_older, OLDER_VALUES),
+        (!flags.serve_older, REFUSALS),
+        (!flags.serve_older && !log.end_proven, ALL_KEYS),
+        (flags.later_writes_too, LATER_WRITES),
+    ];
+    Vec::from_iter(lines.into_iter().filter(|it| it.0).map(|it| it.1))
 }
 
 fn is_unchanged(shown: &IncompleteLog, left: &IncompleteLog) -> bool {
@@ -342,6 +348,22 @@ mod tests {
         assert_eq!(told(&log), "up to about 1300");
         log.end_proven = false;
         assert!(told(&log).starts_with("an unknown number"));
+    }
+
+    #[test]
+    fn a_log_that_may_wait_only_for_its_master_is_not_said_to_lose_writes_for_certain() {
+        let flags = Line::parse_from(["accept-loss", "7", "--coordinators", "127.0.0.1:1"]).flags;
+        let mut log = status(None).incomplete.remove(0);
+        log.end_proven = false;
+        assert_eq!(
+            describe_effects(&log, &flags),
+            [FOR_GOOD, REFUSALS, ALL_KEYS]
+        );
+        log.master_may_run = true;
+        assert_eq!(
+            describe_effects(&log, &flags)[..2],
+            [PERHAPS_NOTHING, FOR_GOOD]
+        );
     }
 
     #[test]

@@ -13,7 +13,7 @@
 //! [`late`] does the same for the writes of clients that have closed, [`convoys`] for trades that go together, and [`commits`] for a request
 //! whose writes take several records. [`instants`] shows that a snapshot is of one instant, and [`scars`] that
 //! an accepted loss changes no answer, and [`will`] that nothing which a standing heir has loaded does.
-//! [`switches`] is about moving in from a live Redis.
+//! [`verdicts`] follows a trade through such a loss. [`switches`] is about moving in from a live Redis.
 
 pub mod clocks;
 pub mod commits;
@@ -31,6 +31,7 @@ pub mod scars;
 pub mod steady;
 pub mod switches;
 pub mod trades;
+pub mod verdicts;
 pub mod waiters;
 pub mod will;
 pub mod witnesses;
