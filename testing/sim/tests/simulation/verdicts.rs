@@ -8,8 +8,9 @@ use crate::stage::{FOREVER, SECOND, Stage, Subject, play_with};
 use scatterback_protocol::message::{Message, ToNode};
 use scatterback_protocol::trade::TradeStep;
 use scatterback_protocol::{Slot, SlotRange};
+use scatterback_sim::World;
+use scatterback_sim::clients::Reply;
 use scatterback_sim::world::network::Fate;
-use scatterback_sim::{Promise, World};
 
 /// The trade's keys in the sound slot, for whose hash tag `%` stands.
 const DOUBTED: [&str; 6] = [
@@ -28,6 +29,7 @@ fn the_keys_of_a_trade_whose_verdict_is_lost_are_refused_like_those_under_a_scar
 
 pub fn keys_are_in_doubt(world: &mut World) {
     let (subject, far) = lose_verdict(world);
+    world.heal_network();
     accept(world, subject);
     // The older deadlines pass.
     world.run_for(SECOND * 60);
@@ -51,6 +53,7 @@ pub fn keys_are_in_doubt(world: &mut World) {
 fn keys_in_doubt_stay_refused_at_each_new_owner_and_keep_their_older_values() {
     play_with(setup, |world| {
         let (subject, far) = lose_verdict(world);
+        world.heal_network();
         accept(world, subject);
         world.run_for(SECOND * 5);
         for fault in [World::kill, World::stop] {
@@ -77,20 +80,16 @@ fn a_trade_is_not_taken_for_aborted_once_its_homes_scars_have_ended() {
 }
 
 pub fn home_ends_its_scars_first(world: &mut World) {
-    let (subject, far) = lose_verdict(world);
     drop_all(world, TradeStep::Ask);
+    let (subject, far) = lose_verdict(world);
     accept(world, subject);
     end(world, "DELETE");
-    // The sound slot cannot yet say that it refuses no key.
-    let reply = show(ask_at(world, far, "SCARS % END DELETE").as_ref());
-    assert!(!reply.starts_with("[1"), "{reply}");
+    // The sound slot cannot yet say which keys it refuses.
+    let reply = show(ask_at(world, far, "SCARS % SCAN 0").as_ref());
+    assert!(!reply.starts_with('['), "{reply}");
     world.heal_network();
     world.run_for(SECOND * 5);
-    let reply = show(ask_at(world, far, "GET %changed").as_ref());
-    // That request may have gone on since.
-    if reply != "-TORN" && reply != "nil" {
-        Promise::RightAnswers.fail(format!("a confirmed write has become {reply}"));
-    }
+    expect_refusals(world, far);
     end_at(world, far, "DELETE");
     at(world, far, "MGET %changed %made %apart", "[nil nil 1]");
     clean_up(world, far);
@@ -129,7 +128,6 @@ fn lose_verdict(world: &mut World) -> (Subject, Slot) {
     write_in_own_segment(world, subject, &trade.replace('%', &far.some_tag()));
     let lost = segment_with(world, subject.log, "lost-value");
     lose(world, subject, lost);
-    world.heal_network();
     (subject, far)
 }
 
@@ -162,7 +160,7 @@ fn clean_up(world: &mut World, far: Slot) {
     end(world, "DELETE");
 }
 
-fn ask_at(world: &mut World, far: Slot, commands: &str) -> Option<scatterback_sim::clients::Reply> {
+fn ask_at(world: &mut World, far: Slot, commands: &str) -> Option<Reply> {
     let owner = world.observer.owner(far).expect("it is served");
     ask(world, owner, &commands.replace('%', &far.some_tag()))
 }
