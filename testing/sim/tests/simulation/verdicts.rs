@@ -82,6 +82,15 @@ fn a_trade_is_not_taken_for_aborted_once_its_homes_scars_have_ended() {
 pub fn home_ends_its_scars_first(world: &mut World) {
     drop_all(world, TradeStep::Ask);
     let (subject, far) = lose_verdict(world);
+    // A question to itself would not cross the network.
+    while let owner = world.subject_of(subject.key).master
+        && world.observer.owner(far) == Some(owner)
+    {
+        world.kill(owner);
+        world.run_for(SECOND * 5);
+        world.start(owner);
+        world.run_for(SECOND * 5);
+    }
     accept(world, subject);
     end(world, "DELETE");
     // The sound slot cannot yet say which keys it refuses.
