@@ -12,4 +12,4 @@
 
 **Cost.** One more read for each key that exists already.
 
-**Tests.** `a_log_that_may_wait_only_for_its_master_is_not_said_to_lose_writes_for_certain`.
+**Tests.** `a_log_that_may_wait_only_for_its_master_is_not_said_to_lose_writes_for_certain`. The count of `restore` has no test here. It was checked on real processes, with three collections that had lost a segment of pages: 88878fe3 said that they existed, and this build that they are refused.

@@ -20,6 +20,8 @@ That needs no new entry, and also holds for scars that release 0.6.0 has ended.
 | Call every verdict from before a loss unknown | Trades that a lost segment cannot have held would have their keys refused, and `torn --delete` would delete them. |
 | Keep the scar for hidden entries | It would stay for ever, and its slot would never get the fast path for reads back. |
 
+**What failed.** The first scene passed with the mutant too, because the participant had asked before the ending. The home's heir was also its own node, where no lost packet stops a question.
+
 **Cost.** If the refusals are ended within five minutes of the master's death, a client that names its own requests and has no receipts in such a slot gets one `-FORGOTTEN` there, with the time to use.
 A participant that first asks after the ending has its keys refused even if the trade was aborted. So has one that asks after the sweeper has raised the watermark that far, some ten minutes after the death.
 
