@@ -578,6 +578,12 @@ listed_enum! {
         LostVerdictIsAbort,
         /// A request whose receipt may be lost runs again (rule: scars-refuse-what-is-lost).
         LostReceiptIsAbsent,
+        /// The keys of a trade whose verdict is lost are only withheld (rule: scars-refuse-what-is-lost).
+        LostVerdictLeavesNoScar,
+        /// A trade without a verdict counts as aborted once its home's scars have ended (rule: scars-refuse-what-is-lost).
+        EndedScarSparesVerdicts,
+        /// A request from a fast clock runs again once its slot's scars have ended (rule: scars-refuse-what-is-lost).
+        EndedScarSparesReceipts,
         /// A snapshot has the older values of refused keys (rule: scars-refuse-what-is-lost).
         SnapshotIgnoresScars,
         /// A value that is made from one with ties has none (rule: no-torn-transactions).
@@ -672,6 +678,8 @@ listed_enum! {
         ProxyOvertakesDeparted,
         /// A proxy refuses a late write without looking at its client (rule: no-late-writes).
         ProxyRefusesUnseen,
+        /// A client has waited until its door notices its close (rule: overload-drops-the-given-up).
+        WaitLastsUntilNoticed,
         /// A proxy sends a write again under a new ticket.
         ProxyRenewsTicket,
         /// A node whose pulse is missed is declared dead although it answers the coordinator.

@@ -9,6 +9,17 @@ use std::path::{Path, PathBuf};
 
 pub const PAGE: &str = "testing/expected-failures.md";
 
+pub const README: &str = "README.md";
+
+/// What stands between these in the README is written here.
+const MARKS: [&str; 2] = [
+    "<!-- scripts/regenerate writes these lists. -->\n",
+    "</details>\n",
+];
+
+/// The issues from this heading on are folded away in the README.
+const FIRST_FOLDED: &str = "## Keys can stay unavailable";
+
 const ISSUES: &str = "docs/known-issues.md";
 
 /// Stands in an issue's comment if the issue needs a program that the tests do not have.
@@ -53,13 +64,32 @@ pub fn page(tree: &Tree) -> String {
     page
 }
 
+/// It names every issue, and shows those that lose data, answer wrongly or hang.
+pub fn readme(tree: &Tree) -> String {
+    let text = |path| tree.text(Path::new(path)).expect("it is there");
+    let (before, rest) = text(README).split_once(MARKS[0]).expect("it is marked");
+    let (_, after) = rest.split_once(MARKS[1]).expect("it is marked");
+    let parts = (text(ISSUES).split_once(FIRST_FOLDED)).expect("it has that heading");
+    let [shown, folded] = [parts.0, parts.1].map(|part| {
+        let line = |it: Issue| format!("- {}.\n", it.title.trim_end_matches(['.', ',']));
+        String::from_iter(issues_in(part).into_iter().map(line))
+    });
+    let [begin, end] = MARKS;
+    format!(
+        "{before}{begin}\n{shown}\n<details><summary>The lesser ones</summary>\n\n{folded}\n{end}{after}"
+    )
+}
+
 struct Issue<'a> {
     title: &'a str,
     comment: &'a str,
 }
 
 fn issues(tree: &Tree) -> Vec<Issue<'_>> {
-    let text = tree.text(Path::new(ISSUES)).expect("the issues are there");
+    issues_in(tree.text(Path::new(ISSUES)).expect("the issues are there"))
+}
+
+fn issues_in(text: &str) -> Vec<Issue<'_>> {
     let lines = text.lines().filter_map(|line| line.strip_prefix("- "));
     let issues = lines.map(|line| {
         let (text, comment) = line.split_once("<!--").unwrap_or((line, ""));

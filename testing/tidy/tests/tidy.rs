@@ -56,6 +56,11 @@ fn the_documentation_lists_the_expected_failures() {
 }
 
 #[test]
+fn the_documentation_lists_every_known_issue_in_the_readme() {
+    assert_current(known_issues::README, known_issues::readme);
+}
+
+#[test]
 fn expected_failures_and_known_issues_match() {
     assert_tidy(known_issues::check);
 }

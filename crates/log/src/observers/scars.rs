@@ -3,6 +3,9 @@
 //! A *scar* is a hidden entry that stands for one lost part of a log in one slot. It *covers* a key
 //! that the lost part may have held, unless the key has a newer entry. This is an index of the scars,
 //! which is made from the entries alone, so they follow their slots like any key.
+//!
+//! A promise whose verdict another slot has lost is replaced by a *lost decision*. That counts as a scar of the
+//! promise's slot, so whatever refuses, waits or ends for the sake of a scar does so for it too.
 
 use super::orphans::collection_of;
 use crate::store::{KeyHash, Observer, hidden_tag};
@@ -24,10 +27,22 @@ pub fn scar_key(slot: Slot, log: LogId, part: SegmentId) -> [u8; 20] {
     key
 }
 
+fn is_scar(entry: Encoded) -> bool {
+    let hidden = || entry.key().strip_prefix(&hidden_tag(entry.slot()));
+    entry.kind() == Kind::Scar || entry.kind() == Kind::Lost && commit_of(hidden()).is_some()
+}
+
+/// The id in a decision's key, which is given without its tag.
+fn commit_of(hidden: Option<&[u8]>) -> Option<u64> {
+    let id = hidden?.strip_prefix(b"d")?;
+    id.try_into().ok().map(u64::from_le_bytes)
+}
+
 /// The scars of one slot, by their keys.
 #[derive(Default)]
 pub struct SlotScars {
-    all: BTreeMap<Vec<u8>, Scar>,
+    /// Each with its number. A lost decision covers no key, since its intents lead to it.
+    all: BTreeMap<Vec<u8>, (Seq, Option<Scar>)>,
     /// The id of the hold on the slot's older collections, and when it was last renewed.
     hold: Option<(Seq, u64)>,
 }
@@ -42,7 +57,8 @@ pub(crate) struct Scars {
 impl SlotScars {
     /// Takes in a scar.
     pub fn add(&mut self, entry: &Entry) {
-        self.all.insert(entry.key.into(), Scar::of(entry));
+        let scar = (entry.kind == Kind::Scar).then(|| Scar::of(entry));
+        self.all.insert(entry.key.into(), (entry.seq, scar));
     }
 
     /// The keys of their entries.
@@ -50,9 +66,14 @@ impl SlotScars {
         self.all.keys().map(Vec::as_slice)
     }
 
+    /// Whether this is one of those.
+    pub fn has(&self, key: &[u8]) -> bool {
+        self.all.contains_key(key)
+    }
+
     /// They cover no entry with this number or a higher one, and nothing of a collection or a commit with such an id.
     pub fn bound(&self) -> Seq {
-        self.all.values().map(|it| it.below).max().unwrap_or(Seq(0))
+        self.all.values().map(|it| it.0).max().unwrap_or(Seq(0))
     }
 
     /// Whether a lost entry may be newer than the key's own, which has this number if there is one.
@@ -60,14 +81,12 @@ impl SlotScars {
         if seq.is_none() && Mutant::ScarSparesAbsentKeys.is_on() {
             return false;
         }
-        let commit = match key.strip_prefix(&hidden_tag(slot)) {
-            Some([b'd', id @ ..]) => id.try_into().ok().map(u64::from_le_bytes),
-            _ => None,
-        };
+        let commit = commit_of(key.strip_prefix(&hidden_tag(slot)));
         // An id is lower than the numbers of all entries that have it in their keys.
         let id = collection_of(slot, key).or(commit).map(Seq);
         let newest = seq.max(id).unwrap_or(Seq(0));
-        (self.all.values()).any(|it| newest < it.below && it.may_hold(slot, key))
+        (self.all.values().flat_map(|it| &it.1))
+            .any(|it| newest < it.below && it.may_hold(slot, key))
     }
 }
 
@@ -127,13 +146,13 @@ impl Scars {
     }
 
     #[cold]
-    fn note(&mut self, new: Entry) {
-        let at = new.slot.index();
+    fn note(&mut self, new: Encoded) {
+        let at = new.slot().index();
         (self.slots).resize_with(self.slots.len().max(at + 1), || None);
         let scars = self.slots[at].get_or_insert_default();
-        match new.kind {
-            Kind::Scar => scars.add(&new),
-            _ => drop(scars.all.remove(new.key)),
+        match is_scar(new) {
+            true => scars.add(&new.decode()),
+            false => drop(scars.all.remove(new.key())),
         }
         self.slots[at].take_if(|it| it.all.is_empty());
     }
@@ -142,8 +161,8 @@ impl Scars {
 impl Observer for Scars {
     #[inline]
     fn observe(&mut self, _: KeyHash, old: Option<Encoded>, new: Encoded) {
-        if new.kind() == Kind::Scar || old.is_some_and(|it| it.kind() == Kind::Scar) {
-            self.note(new.decode());
+        if is_scar(new) || old.is_some_and(is_scar) {
+            self.note(new);
         }
     }
 }

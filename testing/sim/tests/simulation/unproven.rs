@@ -90,6 +90,17 @@ fn beside_two_lost_disks_only_a_half_made_file_leaves_an_end_unproven() {
     }
 }
 
+#[test]
+#[should_panic(expected = "the log stays refused")]
+fn known_bug_a_half_made_head_beside_two_lost_disks_leaves_a_log_refused() {
+    play_to_a_limit(Setup::plain(0, 8), |world| {
+        all_crash_as_a_head_is_opened(world, true);
+        world.end_faults();
+        world.run_for(SECOND * 10);
+        assert!(incomplete(world).is_empty(), "the log stays refused");
+    });
+}
+
 /// Only a former spare has the next head. Two jurors of both heads then lose their disks.
 fn all_crash_as_a_head_is_opened(world: &mut World, is_torn: bool) -> LogId {
     let subject = world.subject();
@@ -177,16 +188,28 @@ fn all_crash_as_one_stranger_has_a_head(world: &mut World) -> (LogId, Id) {
 #[test]
 fn a_master_whose_disk_is_lost_with_that_of_its_only_backup_needs_a_word_and_loses_nothing() {
     for seed in 0..4 {
-        let summary = play_to_a_limit(five_nodes(seed), |world| {
-            let subject = world.subject();
-            world.run_for(SECOND);
-            let left = [subject.master, subject.backups[0]];
-            let others = world.nodes().filter(|it| !left.contains(it));
-            others.for_each(|id| world.kill(id));
-            world.run_for(SECOND * 10);
-            left.into_iter().for_each(|id| world.wipe(id));
-        });
+        let summary = play_to_a_limit(five_nodes(seed), lease_givers_lose_their_disks);
         assert!(summary.known_limits_met > 0);
         assert_eq!(summary.losses_accepted, 0);
     }
+}
+
+#[test]
+#[should_panic(expected = "the log has waited for an operator")]
+fn known_bug_a_log_waits_for_an_operator_once_its_lease_givers_have_lost_their_disks() {
+    let summary = play_to_a_limit(five_nodes(0), lease_givers_lose_their_disks);
+    assert!(
+        summary.known_limits_met == 0,
+        "the log has waited for an operator"
+    );
+}
+
+fn lease_givers_lose_their_disks(world: &mut World) {
+    let subject = world.subject();
+    world.run_for(SECOND);
+    let left = [subject.master, subject.backups[0]];
+    let others = world.nodes().filter(|it| !left.contains(it));
+    others.for_each(|id| world.kill(id));
+    world.run_for(SECOND * 10);
+    left.into_iter().for_each(|id| world.wipe(id));
 }

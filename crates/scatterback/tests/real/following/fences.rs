@@ -90,6 +90,9 @@ fn a_failover_during_a_switch_makes_it_fail_and_leaves_no_fence() {
         for server in [&mut scene.source, &mut replica] {
             await_no_fence(server);
         }
+        // It keeps its reason, although the process has begun anew by then.
+        std::thread::sleep(std::time::Duration::from_secs(2));
+        assert_eq!(scene.answer_to(3, "stop"), answer);
         scene.withdraw();
         fails(scene.follow("--switch"), why);
     }
@@ -138,11 +141,13 @@ fn a_server_that_misses_the_undoing_of_a_switch_is_opened_when_it_is_back() {
     scene.ask(3, "stop");
     scene.source.signal(Signal::STOP);
     scene.withdraw();
-    running.await_saying("Undoing a switch");
+    running.await_saying("refuse writes");
     await_no_fence(&mut replica);
-    drop(running);
+    let stage = format!("HEXISTS {0} {1}-{1}", own_key("stages"), Slot::of(b"a"));
+    eventually("the rest is undone", || {
+        (!scene.query::<bool>(&stage)).then_some(()).ok_or(())
+    });
     scene.source.signal(Signal::CONT);
-    let _running = scene.begin("");
     await_no_fence(&mut scene.source);
     succeed(&mut scene.follow("--switch"));
 }
@@ -211,7 +216,17 @@ fn a_failover_never_picks_the_tool_although_wait_counts_it_and_a_shutdown_does_n
     assert_eq!(scene.query::<u32>("GET {a}1"), 2);
 }
 
-pub fn await_no_fence(server: &mut Valkey) {
+#[test]
+#[should_panic = "it waits for a replica"]
+fn known_bug_a_failover_without_a_real_replica_pauses_the_source() {
+    let mut scene = Scene::new();
+    let _running = scene.begin("");
+    drop(cmd("FAILOVER").exec(&mut scene.source.connection));
+    let info: String = cmd("INFO").query(&mut scene.source.connection).unwrap();
+    assert!(info.contains("no-failover"), "it waits for a replica");
+}
+
+fn await_no_fence(server: &mut Valkey) {
     eventually("the fence is lifted", || {
         let setting = cmd("CONFIG")
             .arg(("GET", "min-replicas-to-write"))
