@@ -5,7 +5,8 @@
 //! So it keeps every rule that other requests do: its pop is one record, `ONCE` looks for its
 //! receipt on each run, and a slot that has moved gets it `-MOVED`.
 //!
-//! The close of a proxy's client does not show here. So its waiter gets an offer in place of an element.
+//! The close of a proxy's client does not show here. So its waiter gets an offer in place of an element. The Rust
+//! client asks for the same.
 
 use crate::arguments::Args;
 use crate::bells::Bells;
@@ -18,6 +19,7 @@ use crate::receipts::RequestId;
 use crate::request::{Call, Request, late};
 use crate::session::Session;
 use crate::view::LOOKUP_WORK;
+use crate::written::hash;
 pub use scatterback_datatypes::blocking::Attempt;
 use scatterback_datatypes::blocking::{Owed, Stock};
 use scatterback_datatypes::streams::deliveries;
@@ -55,6 +57,8 @@ pub struct Wait {
     since: Time,
     /// The proxy that has its client, if any.
     door: Option<Door>,
+    /// A hash of what it is called in `ONCE`.
+    name: Option<u64>,
     taking: Option<Taking>,
     /// The ids that it has noted for `$` may be those of entries up to this one.
     pub ids_as_of: Seq,
@@ -112,6 +116,10 @@ pub struct Waiters {
     /// For each key, its clients by their tickets: first come, first served.
     by_key: BTreeMap<Vec<u8>, Line>,
     by_deadline: BTreeSet<(Time, ClientId)>,
+    /// A client that has lost its connection repeats its request on another, perhaps before this node sees the close.
+    by_name: BTreeSet<(u64, ClientId)>,
+    /// Another attempt at their request has ended, so they will find its receipt.
+    overtaken: Vec<ClientId>,
     /// The last `CLIENT WAITER` of each connection.
     pub(crate) announced: BTreeMap<ClientId, Proxied>,
     offers: Offers,
@@ -136,6 +144,7 @@ const LAST_NUMBER: (Time, u64) = (Time::NEVER, u64::MAX);
 
 struct Waiter {
     door: Option<Door>,
+    name: Option<u64>,
     ticket: Ticket,
     place: (Slot, Option<AssignmentId>),
     until: Time,
@@ -189,6 +198,10 @@ pub fn run<'a>(
     if matches!(outcome, Ok(()) | Err(Stop::Blocked(_) | Stop::Error(_))) {
         request.shared.waiters.release(client);
     }
+    let name = id.map(|it| hash((slot.map(u16::from), it.client, it.seq)));
+    if let (Ok(()), Some(name)) = (&outcome, name) {
+        request.shared.waiters.note_receipt(name, client);
+    }
     if let Err(Stop::Blocked(blocked)) = &outcome {
         // That is the finding of a job which began before the time was up, and nothing will wake it again.
         if !attempt.may_block {
@@ -219,6 +232,7 @@ pub fn run<'a>(
                 group: group.map(Arc::from),
                 since: proxied.map_or(now, |it| earlier(now, it.waited)),
                 door,
+                name,
                 taking: Taking::of(command, args),
                 ids_as_of,
                 footprint: (blocked.keys.iter())
@@ -376,6 +390,7 @@ impl Waiters {
         self.last_ticket += 1;
         let waiter = Waiter {
             door: wait.door,
+            name: wait.name,
             ticket: Ticket {
                 group: wait.group.clone(),
                 number: (wait.since, self.last_ticket),
@@ -392,6 +407,7 @@ impl Waiters {
             line.clients.insert(waiter.ticket.clone(), client);
         }
         self.by_deadline.insert((waiter.until, client));
+        self.by_name.extend(waiter.name.map(|it| (it, client)));
         self.by_slot.entry(place).or_default().insert(client);
         self.by_client.insert(client, waiter);
     }
@@ -404,11 +420,24 @@ impl Waiters {
         };
         self.ended.push((waiter.ticket, waiter.keys));
         self.by_deadline.remove(&(waiter.until, client));
+        if let Some(name) = waiter.name {
+            self.by_name.remove(&(name, client));
+        }
         if let Some(clients) = self.by_slot.get_mut(&waiter.place) {
             clients.remove(&client);
             if clients.is_empty() {
                 self.by_slot.remove(&waiter.place);
             }
+        }
+    }
+
+    /// The request of this name has ended on the connection `by`.
+    fn note_receipt(&mut self, name: u64, by: ClientId) {
+        while let Some(&(_, client)) =
+            (self.by_name.range((name, ClientId(0))..).next()).filter(|it| it.0 == name)
+        {
+            self.by_name.remove(&(name, client));
+            self.overtaken.extend((client != by).then_some(client));
         }
     }
 
@@ -595,9 +624,10 @@ impl Waiters {
         }
     }
 
-    /// The clients whose time is up, or whose slot has left.
+    /// The clients whose time is up, whose slot has left, or whose request has ended on another connection.
     pub fn take_due(&mut self, now: Time, host: &mut dyn Host) -> Vec<ClientId> {
-        let mut due = Vec::new();
+        let mut due = std::mem::take(&mut self.overtaken);
+        due.retain(|&it| self.has(it));
         while let Some(key) = self.offers.next_freed(now) {
             self.offer(&key);
         }
@@ -631,6 +661,7 @@ impl Waiters {
         deadline
             .into_iter()
             .chain(slot_check)
+            .chain(self.overtaken.first().map(|_| Time(0)))
             .fold(self.offers.next_due(), Time::min)
     }
 }

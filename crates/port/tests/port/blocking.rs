@@ -221,6 +221,19 @@ fn twins_in_once_pop_one_element_or_none() {
     assert_eq!([rig.read(1), rig.read(2)], ["*-1"; 2]);
 }
 
+/// The first connection is one whose close the node has missed.
+#[test]
+fn twins_in_once_both_get_the_only_element() {
+    let mut rig = Rig::new();
+    for (client, seq) in [(1, 1), (2, 1), (3, 2)] {
+        rig.send(client, &format!("ONCE c {seq} 0 {START_MS} BLPOP q 0"));
+    }
+    rig.ask("RPUSH q a");
+    rig.wait_ms(1);
+    let got = [1, 2, 3].map(|client| rig.read(client));
+    assert_eq!(got, ["*2 $1 q $1 a", "*2 $1 q $1 a", ""]);
+}
+
 #[test]
 fn every_reader_of_a_stream_gets_what_came_after_it_began_to_wait() {
     let mut rig = Rig::new();
