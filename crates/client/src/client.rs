@@ -2,6 +2,7 @@
 
 use crate::abandoned::{Abandoned, Tracked};
 use crate::crowds::Route;
+use crate::keeper::Task;
 use crate::link::{Frames, Outcome};
 use crate::map::{Lane, Map};
 use crate::once::Senders;
@@ -15,7 +16,7 @@ use scatterback_protocol::trade::{OTHER_SLOT, UNREPEATABLE, home_asked_for};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::task::{JoinSet, spawn_blocking};
+use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 /// Stands for any longer timeout, which could not be added to the time.
@@ -23,6 +24,9 @@ const TIMEOUT_MAX: Duration = Duration::from_secs(365 * 24 * 3600);
 
 const ONE_MASTER_ONLY: &str = "a command over all keys would reach only one of several masters: \
     send it to the proxy, or use CLUSTERSCAN, or Client::call_node for one node's keys";
+
+const CHANGES_CONNECTION: &str = "this command would change a connection that other requests share: \
+    use Options::login, Client::transaction or Client::watch, or subscribe through the proxy";
 
 /// How a [`Client`] behaves.
 #[derive(Clone, Debug)]
@@ -53,7 +57,7 @@ pub struct Client {
     senders: Arc<Senders>,
     abandoned: Arc<Abandoned>,
     options: Options,
-    _map_reader: Arc<JoinSet<()>>,
+    _map_reader: Arc<Task>,
 }
 
 impl Default for Options {
@@ -97,7 +101,8 @@ impl Client {
             timeout: options.timeout.min(TIMEOUT_MAX),
             ..options
         };
-        let map = Arc::new(Map::new(seeds, options.clone()));
+        let map_reader = Arc::default();
+        let map = Map::new(seeds, options.clone(), &map_reader);
         let survey = survey_seeds(
             &map.dialer.home,
             options.cluster_name.as_deref(),
@@ -117,8 +122,7 @@ impl Client {
             ))
         };
         survey.unwrap_or_else(undecided).map_err(Error::NoEffect)?;
-        let mut map_reader = JoinSet::new();
-        map_reader.spawn(map.clone().keep_fresh());
+        map.keeper.ensure();
         let read = timeout(options.timeout, map.first_read())
             .await
             .unwrap_or_else(|_| {
@@ -143,7 +147,7 @@ impl Client {
             senders,
             abandoned: Arc::default(),
             options,
-            _map_reader: Arc::new(map_reader),
+            _map_reader: map_reader,
         })
     }
 
@@ -153,6 +157,7 @@ impl Client {
     /// Unless one master has all the slots, `SCAN`, `KEYS`, `DBSIZE`, `RANDOMKEY`, `FLUSHALL` and `FLUSHDB` get
     /// [`Error::NoEffect`]. `Command::read("CLUSTERSCAN", cursor)`, from a cursor of `0`, goes through all keys.
     pub async fn call(&self, mut command: Command) -> Result<Reply, Error> {
+        self.admit([&command])?;
         if command.wait().is_some() {
             command = Box::pin(stream_ends::pin(self, command)).await?;
         }
@@ -162,11 +167,13 @@ impl Client {
     /// Sends a command once, and hands back a redirection or any other refusal as
     /// [`Error::NoEffect`].
     pub async fn try_call(&self, command: Command) -> Result<Reply, Error> {
+        self.admit([&command])?;
         self.run(&[], command, false).await
     }
 
     /// Runs commands on any slots, all or none, and returns the reply to each.
     pub async fn transaction(&self, commands: &[Command]) -> Result<Vec<Reply>, Error> {
+        self.admit(commands)?;
         let Some(first) = commands.first() else {
             return Ok(Vec::new());
         };
@@ -211,6 +218,7 @@ impl Client {
         let (first, more) = keys
             .split_first()
             .ok_or_else(|| Error::NoEffect("no key to watch".into()))?;
+        self.map.keeper.ensure();
         let mut watch = Watch::new(&self.map, first.as_ref(), more);
         let (slot, has_trades) = (
             Slot::of(first.as_ref()),
@@ -219,7 +227,9 @@ impl Client {
         let mut is_spread = has_trades && more.iter().any(|it| Slot::of(it.as_ref()) != slot);
         while !is_spread {
             watch.begin().await?;
-            let (before, exec) = match multi_and_exec(slot, &decide().await?) {
+            let commands = decide().await?;
+            self.admit(&commands)?;
+            let (before, exec) = match multi_and_exec(slot, &commands) {
                 Err(_) if has_trades => break,
                 plain => plain?,
             };
@@ -245,6 +255,7 @@ impl Client {
                 }
             }
             let commands = decide().await?;
+            self.admit(&commands)?;
             let reply = self.trade(slot, &tokens, (&commands, true), true).await;
             for watch in &mut watches {
                 watch.end().await;
@@ -286,6 +297,7 @@ impl Client {
     /// Sends a command once to one node, wherever its key may belong. It is meant for `INFO` and
     /// the like.
     pub async fn call_node(&self, node: SocketAddr, command: Command) -> Result<Reply, Error> {
+        self.admit([&command])?;
         let (map, wait) = (&self.map, command.wait().unwrap_or_default());
         let frames = || {
             let mut frames = Frames::new([&command]);
@@ -329,6 +341,15 @@ impl Client {
     /// The node that this client takes to own the slot.
     pub fn owner(&self, slot: Slot) -> SocketAddr {
         self.map.owner(slot)
+    }
+
+    /// Every command of a caller passes this.
+    fn admit<'c>(&self, commands: impl IntoIterator<Item = &'c Command>) -> Result<(), Error> {
+        self.map.keeper.ensure();
+        match commands.into_iter().any(Command::changes_connection) {
+            true => Err(Error::NoEffect(CHANGES_CONNECTION.into())),
+            false => Ok(()),
+        }
     }
 
     async fn run(

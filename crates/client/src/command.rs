@@ -183,6 +183,16 @@ impl Command {
         self.words.starts_with(b"$6\r\nACROSS\r\n")
     }
 
+    /// Whether later requests on its connection would run or be answered differently.
+    pub(crate) fn changes_connection(&self) -> bool {
+        let mut words = self.each_word();
+        let name = words.next().unwrap_or_default();
+        match Entry::named(name) {
+            Some(entry) => entry.changes_connection(|| words.next()),
+            None => (FEEDS_OF_REDIS.iter()).any(|it| name.eq_ignore_ascii_case(it.as_bytes())),
+        }
+    }
+
     /// Whether it is about all keys, which a node takes to mean all of its own.
     pub(crate) fn is_over_all_keys(&self) -> bool {
         self.entry().is_some_and(|it| it.has(Trait::OnAllKeys))
@@ -317,6 +327,9 @@ impl Command {
         wire.extend_from_slice(&self.words);
     }
 }
+
+/// After these, Redis and Valkey send without being asked. Scatterback lacks them.
+const FEEDS_OF_REDIS: [&str; 3] = ["monitor", "sync", "psync"];
 
 /// What a word of less than a gigabyte takes besides its bytes.
 const HEADER_BYTES_MAX: usize = 14;

@@ -38,11 +38,14 @@
 //! another that depends on it.
 //!
 //! A command that blocks, such as `BLPOP`, has a connection to itself, and its wait does not count toward the
-//! timeout. Dropping its future ends the wait. An element that it has popped by then is lost.
+//! timeout. Dropping its future ends the wait at once. An element that it has just popped is lost.
 //!
-//! Since connections are shared, never send `MULTI` or `WATCH` yourself: use
-//! [`Client::transaction`] and [`Client::watch`]. For a condition on one string, `SET ... IFEQ` and
-//! `DELIFEQ` are cheaper.
+//! Since connections are shared, a command that would change one gets [`Error::NoEffect`], as `SUBSCRIBE`, `AUTH`,
+//! `MULTI` and `WATCH` do. Use [`Options::login`], [`Client::transaction`] and [`Client::watch`]. For a condition on
+//! one string, `SET ... IFEQ` and `DELIFEQ` are cheaper.
+//!
+//! A client may outlive the runtime that it was made on. But its tasks stay on a runtime for as long as that exists,
+//! so one with a single thread must be running whenever the client is used.
 //!
 //! Dropping a request's future gives the request up. A write may then still take effect, as may one that
 //! ends in [`Error::Unknown`]. But it never does so after a write to its slot that this client or a clone
@@ -61,6 +64,7 @@ mod crowds;
 mod door;
 mod home;
 mod informants;
+mod keeper;
 mod link;
 mod map;
 mod once;
@@ -68,8 +72,10 @@ mod pushed_map;
 mod reply;
 mod request;
 mod retry;
+mod shared_stream;
 mod stream_ends;
 mod survey;
+mod wait;
 mod watch;
 mod witnesses;
 
@@ -93,6 +99,7 @@ pub mod routing {
     };
     pub use crate::stream_ends::{BEFORE_ALL_IDS, open_stream_ends};
     pub use crate::survey::survey_seeds;
+    pub use crate::wait::SLICE;
     pub use crate::witnesses::{Asker, Asking, Fate, Load, UNCONFIRMED, UnderWay, Witnesses};
 
     /// The map, as a node pushes it.

@@ -5,6 +5,7 @@ use crate::home::Home;
 use crate::map::Lane;
 use crate::once::Ticket;
 use crate::reply::Parser;
+use crate::shared_stream::SharedStream;
 use crate::witnesses::{Asking, Fate, UNCONFIRMED, UnderWay, Witnesses};
 use crate::{Command, Options, Reply, connect};
 use bytes::BytesMut;
@@ -26,8 +27,8 @@ const UNSENT_BYTES_MAX: usize = 256 << 10;
 
 const READ_BYTES: usize = 16 << 10;
 
-/// Once this is dropped, the connection closes as soon as nobody waits for an answer. It is never
-/// opened again.
+/// Once this is dropped, a shared connection closes as soon as nobody waits for an answer, and one that a caller has to
+/// itself is reset at once. It is never opened again.
 #[derive(Debug)]
 pub struct Link {
     /// Bounded by the callers: each waits for its request, and the requests of those who left are
@@ -37,6 +38,8 @@ pub struct Link {
     /// How many of those jobs have left the queue.
     taken: Arc<AtomicU64>,
     witnesses: Arc<Witnesses>,
+    /// If a caller has it to itself.
+    own_stream: Option<SharedStream>,
 }
 
 /// What all of a client's connections share.
@@ -72,7 +75,7 @@ pub enum Outcome {
 /// The outcome of frames that were handed to a link.
 pub struct Answer {
     outcome: oneshot::Receiver<Outcome>,
-    /// The connection, if the request has it to itself. It is dropped second, and so finds that nobody waits.
+    /// The connection, if the request has it to itself.
     pub spare: Option<Box<(SocketAddr, Link)>>,
     _under_way: UnderWay,
     is_queued: bool,
@@ -100,6 +103,7 @@ struct Owed {
 struct Pipeline {
     /// If it carries the requests of many callers.
     lane: Option<Lane>,
+    stream: SharedStream,
     /// The replies that it holds are those of the first jobs that are owed.
     asking: Option<Box<Asking<Reply>>>,
     unsent: BytesMut,
@@ -172,6 +176,7 @@ impl Link {
             lane,
             ..Pipeline::default()
         };
+        let own_stream = lane.is_none().then(|| pipeline.stream.clone());
         let (queued, taken) = (AtomicU64::new(0), pipeline.taken.clone());
         let witnesses = dialer.home.witnesses.clone();
         tokio::spawn(run(pipeline, addr, dialer, jobs));
@@ -180,6 +185,7 @@ impl Link {
             queued,
             taken,
             witnesses,
+            own_stream,
         }
     }
 
@@ -200,6 +206,20 @@ impl Link {
             number: self.queued.fetch_add(1, Relaxed),
             taken: self.taken.clone(),
         }
+    }
+
+    /// The same for a connection to `node` that nothing else is using, and that goes with the answer.
+    pub fn send_alone(self, node: SocketAddr, frames: Frames) -> Answer {
+        let mut answer = self.send(frames);
+        answer.spare = Some(Box::new((node, self)));
+        answer
+    }
+}
+
+impl Drop for Link {
+    /// The link's task may not run for a long time, and a node would meanwhile pop for a caller that has gone.
+    fn drop(&mut self) {
+        self.own_stream.iter().for_each(SharedStream::reset);
     }
 }
 
@@ -235,7 +255,10 @@ async fn run(
         return;
     };
     let why = format!("{addr}: {error}");
-    dialer.failure.send_replace(Some(why.clone()));
+    if !pipeline.stream.is_reset() {
+        dialer.failure.send_replace(Some(why.clone()));
+    }
+    pipeline.stream.reset();
     if is_denial(&error) {
         dialer.denial.send_replace(Some(why.clone()));
     }
@@ -255,11 +278,12 @@ impl Pipeline {
         dialer: &Arc<Dialer>,
         jobs: &mut mpsc::UnboundedReceiver<Job>,
     ) -> io::Result<()> {
-        let stream = dialer.clone().dial(addr).await?;
+        self.stream.open(dialer.clone().dial(addr).await?);
         if let Some(Lane::Reads) = self.lane {
             self.asking = dialer.home.asking().map(Box::new);
         }
-        self.serve(tokio::io::split(stream), dialer, jobs).await
+        let halves = (self.stream.clone(), self.stream.clone());
+        self.serve(halves, dialer, jobs).await
     }
 
     async fn serve(

@@ -6,6 +6,7 @@ use crate::connect::{Stream, dial};
 use crate::door::Door;
 use crate::home::Home;
 use crate::informants::{Follower, Informants};
+use crate::keeper::{Keeper, Task};
 use crate::link::{Answer, Dialer, Frames, Link, Outcome};
 use crate::pushed_map::{self, Node};
 use crate::retry::{Departures, address};
@@ -40,6 +41,7 @@ const SPARES_KEPT_FOR: Duration = Duration::from_secs(1);
 pub struct Map {
     pub dialer: Arc<Dialer>,
     pub door: Door,
+    pub keeper: Keeper,
     owners: watch::Sender<Owners>,
     pushed: watch::Sender<Arc<pushed_map::Map>>,
     /// How many requests are in trouble.
@@ -82,8 +84,9 @@ impl Lane {
 impl Map {
     /// Some seed must have an address. Until a map has been read, the first stands for the owner of
     /// every slot.
-    pub fn new(seeds: &[Host], options: Options) -> Map {
-        Map {
+    pub fn new(seeds: &[Host], options: Options, task: &Arc<Task>) -> Arc<Map> {
+        Arc::new_cyclic(|map| Map {
+            keeper: Keeper::new(map, task),
             door: Door::default(),
             departures: Mutex::default(),
             dialer: Arc::new(Dialer {
@@ -99,7 +102,7 @@ impl Map {
             pushed: watch::Sender::new(Arc::new(pushed_map::Map::empty())),
             worries: watch::Sender::new(0),
             links: Mutex::default(),
-        }
+        })
     }
 
     pub fn owner(&self, slot: Slot) -> SocketAddr {
@@ -181,10 +184,7 @@ impl Map {
 
     /// The same on a connection that nothing else is using.
     pub fn send_alone(&self, node: SocketAddr, frames: Frames) -> Answer {
-        let link = self.take_spare(node);
-        let mut answer = link.send(frames);
-        answer.spare = Some(Box::new((node, link)));
-        answer
+        self.take_spare(node).send_alone(node, frames)
     }
 
     /// A connection that the caller has to itself.

@@ -6,8 +6,10 @@ use crate::link::{Answer, Frames, Outcome};
 use crate::map::{Lane, Map, Worry};
 use crate::once::Ticket;
 use crate::retry::{Losses, Redirection, Retries, error_of};
+use crate::wait::Wait;
 use crate::{Command, Error, Reply, Slot};
 use scatterback_protocol::ALONE;
+use scatterback_protocol::stamp::reading_in;
 use std::borrow::Cow;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -26,8 +28,8 @@ pub struct Request<'a> {
     under_way: Option<(Answer, SocketAddr)>,
     /// That is the abandoned write itself, and no question about it.
     awaits_original: bool,
-    /// When its own timeout ends, if it blocks.
-    blocks_until: Option<Instant>,
+    /// If it blocks.
+    wait: Option<Box<Wait>>,
 }
 
 impl<'a> Request<'a> {
@@ -40,10 +42,13 @@ impl<'a> Request<'a> {
         let options = &map.dialer.options;
         let mut attempts = Retries::new(Instant::now(), options.timeout);
         (attempts.ticket, attempts.outwait_unavailable) = (ticket, options.outwait_unavailable);
-        let blocks_until = command.wait().map(|wait| Instant::now() + wait);
-        attempts.is_alone = blocks_until.is_some();
+        let wait = command.wait().map(|timeout| {
+            let takes_offers = attempts.ticket.is_some() && !map.dialer.home.is_below_level_9();
+            Box::new(Wait::new(timeout, takes_offers))
+        });
+        attempts.is_alone = wait.is_some();
         Request {
-            blocks_until,
+            wait,
             awaits_original: false,
             before: before.into(),
             command,
@@ -99,7 +104,7 @@ impl<'a> Request<'a> {
             under_way: (self.under_way.take())
                 .filter(|it| !self.attempts.in_doubt && it.0.seems_sent() && it.0.spare.is_none()),
             awaits_original: true,
-            blocks_until: None,
+            wait: None,
         })
     }
 
@@ -134,8 +139,24 @@ impl<'a> Request<'a> {
         // What has no ticket can keep its order only by sharing a connection.
         let lane = Lane::of(self.command.may_have_effect());
         (self.attempts).note_size(self.before.iter().chain([&self.command]));
-        self.run_over(map, |node, frames| map.send(node, lane, frames))
-            .await
+        loop {
+            let result = (self.run_over(map, |node, frames| map.send(node, lane, frames))).await;
+            if !matches!(result, Ok(Reply::Nil)) || !self.begin_next_slice(map) {
+                return result;
+            }
+        }
+    }
+
+    /// No attempt so far has found anything, or ever will. Returns true if it is to wait on, as a new request.
+    fn begin_next_slice(&mut self, map: &Map) -> bool {
+        if !self.wait.as_mut().is_some_and(|it| it.begin_next_slice()) {
+            return false;
+        }
+        self.attempts.ticket.iter_mut().for_each(Ticket::renew);
+        self.attempts.in_doubt = false;
+        self.attempts.deadline = Instant::now() + map.dialer.options.timeout;
+        (self.losses, self.dating) = Default::default();
+        true
     }
 
     pub async fn run_over(
@@ -186,9 +207,11 @@ impl<'a> Request<'a> {
                 None => (owner, self.frames()),
             };
             self.losses.permit(&node, &map.departures())?;
-            let answer = match self.attempts.is_alone {
-                true => map.send_alone(node, frames),
-                false => send(node, frames),
+            let offered_on = self.wait.as_mut().and_then(|it| it.offered_on.take());
+            let answer = match offered_on.filter(|it| it.0 == node) {
+                Some(own) => own.1.send_alone(node, frames),
+                None if self.attempts.is_alone => map.send_alone(node, frames),
+                None => send(node, frames),
             };
             let outcome = self.await_answer(answer, map, owner, &mut worry).await;
             if let Outcome::Lost(_) = outcome {
@@ -215,6 +238,7 @@ impl<'a> Request<'a> {
             {
                 return Err(Error::Server(why.into()));
             }
+            map.keeper.ensure();
             let retry = self
                 .attempts
                 .after(failure, Some(node), map.worries(), Instant::now())?;
@@ -243,20 +267,18 @@ impl<'a> Request<'a> {
     }
 
     pub fn frames(&self) -> Frames {
-        let wait = self.wait_left();
-        let shortened = self
-            .blocks_until
-            .and_then(|_| self.command.waiting_for(wait));
+        let wait = (self.wait.as_ref()).map_or(Duration::ZERO, |it| it.left_of_slice());
+        let shortened = (self.wait.as_ref()).and_then(|_| self.command.waiting_for(wait));
+        let announcement = self.wait.as_ref().and_then(|it| it.announcement());
         let command = shortened.as_ref().unwrap_or(&self.command);
-        let mut frames = Frames::new(&*self.before).then(command, self.attempts.ticket.as_ref());
+        let mut frames = Frames::new(self.before.iter().chain(&announcement))
+            .then(command, self.attempts.ticket.as_ref());
         frames.wait = wait;
         frames
     }
 
     fn wait_left(&self) -> Duration {
-        (self.blocks_until).map_or(Duration::ZERO, |it| {
-            it.saturating_duration_since(Instant::now())
-        })
+        self.wait.as_ref().map_or(Duration::ZERO, |it| it.left())
     }
 
     pub async fn await_answer<'m>(
@@ -279,7 +301,7 @@ impl<'a> Request<'a> {
         let wait = self.wait_left();
         let &mut (ref mut answer, owner) = self.under_way.as_mut().expect("one has been sent");
         if let Ok(outcome) = timeout(OVERDUE, &mut *answer).await {
-            return self.end_attempt(map, outcome);
+            return self.end_attempt(map, outcome, wait);
         }
         // A blocked request is in no trouble, and Scatterback pushes its map unasked.
         if wait.is_zero() || !map.dialer.home.is_scatterback() {
@@ -292,18 +314,26 @@ impl<'a> Request<'a> {
             outcome = answer => outcome,
             () = map.outlived(self.command.slot, owner) => Outcome::Lost(format!("{owner} left the cluster without answering")),
             () = sleep_until(self.attempts.deadline + wait) => Outcome::Lost(format!("{owner} did not answer")),
+            never = Box::pin(map.keeper.stand_by()) => never,
         };
-        if !matches!(outcome, Outcome::NotSent(_)) {
+        self.end_attempt(map, outcome, wait)
+    }
+
+    /// So much of its `wait` was left when the attempt began.
+    fn end_attempt(&mut self, map: &Map, outcome: Outcome, wait: Duration) -> Outcome {
+        if !wait.is_zero() && !matches!(outcome, Outcome::NotSent(_)) {
             let blocked = wait.saturating_sub(self.wait_left());
             self.attempts.deadline += blocked;
         }
-        self.end_attempt(map, outcome)
-    }
-
-    fn end_attempt(&mut self, map: &Map, outcome: Outcome) -> Outcome {
         let spare = self.under_way.take().and_then(|it| it.0.spare);
-        if let Some(spare) = spare.filter(|_| outcome.is_answered()) {
-            map.keep_spare(spare.0, spare.1);
+        match (spare, &mut self.wait, &outcome) {
+            (spare, Some(wait), Outcome::Answered(Reply::Error(why)))
+                if reading_in(why).is_some() =>
+            {
+                wait.offered_on = spare
+            }
+            (Some(spare), _, Outcome::Answered(_)) => map.keep_spare(spare.0, spare.1),
+            _ => {}
         }
         outcome
     }

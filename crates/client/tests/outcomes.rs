@@ -1,5 +1,8 @@
 //! What the client makes of each kind of answer, against scripted nodes.
 
+#[path = "outcomes/connections.rs"]
+mod connections;
+
 use futures_util::FutureExt;
 use scatterback_client::{Client, Command, Error, Options, Reply, Slot};
 use scatterback_protocol::stamp::Stamp;

@@ -47,6 +47,8 @@ pub struct Command {
     pub reach: Reach,
     removes: Option<Removes>,
     doings: Doings,
+    /// If it changes its connection: the first arguments with which it does not. An empty one stands for none.
+    switches_unless: Option<&'static [&'static str]>,
     traits: u16,
     needs: Needs,
     /// Each with its arity. Those of a command that fits a transaction must be checked before it is queued.
@@ -241,6 +243,15 @@ impl Command {
         !self.writes && self.scope.is_some()
     }
 
+    /// Whether, with this first argument, later requests on its connection may run or be answered differently.
+    pub fn changes_connection<'a>(&self, first: impl FnOnce() -> Option<&'a [u8]>) -> bool {
+        let is_switch = |unless: &[&str]| {
+            let first = first().unwrap_or_default();
+            !(unless.iter()).any(|it| first.eq_ignore_ascii_case(it.as_bytes()))
+        };
+        self.subscribes() || self.switches_unless.is_some_and(is_switch)
+    }
+
     pub fn flushes(&self) -> bool {
         self.writes && self.has(Trait::OnAllKeys)
     }
@@ -335,6 +346,7 @@ setters! {
     of(scope: Scope) { scope: Some(scope), flags: &["pubsub"] }
     removing(removes: Removes) { removes: Some(removes) }
     doing(doings: Doings) { doings }
+    switching(unless: &'static [&'static str]) { switches_unless: Some(unless) }
     is(traits: &[Trait]) { traits: mask_of(traits) }
 }
 
@@ -396,6 +408,7 @@ pub(crate) const fn read(arity: i8, keys: Keys, usage: &'static str) -> Command 
         reach: Reach::Data,
         removes: None,
         doings: &[],
+        switches_unless: None,
         traits: 0,
         needs: Needs::User,
         subcommands: &[],

@@ -261,13 +261,13 @@ macro_rules! with_table { ($reader:ident) => { $reader! {
         Data(expiry::get_expiry, Unit::Seconds) => read(2, First, "TTL key"),
     }
     "Transactions and retries" {
-        Control(transactions::discard) => read(1, Keys::None, "DISCARD"),
-        Control(transactions::exec) => read(1, Keys::None, "EXEC"),
+        Control(transactions::discard) => read(1, Keys::None, "DISCARD").switching(&[]),
+        Control(transactions::exec) => read(1, Keys::None, "EXEC").switching(&[]),
         Server(trades::across) => read(-3, Keys::None, "ACROSS home-slot WATCH key | [ROAMING] [JOINING] [WATCHED key token ...] [RESUMED] CALL command ... | EXEC [count command ...]").is(&[Internal]),
-        Control(transactions::multi) => read(1, Keys::None, "MULTI"),
+        Control(transactions::multi) => read(1, Keys::None, "MULTI").switching(&[]),
         Control(once::once) => write(-6, Keys::Wrapped, Nothing, "ONCE client seq acked sent-ms command [argument ...]"),
-        Control(transactions::unwatch) => read(1, Keys::None, "UNWATCH"),
-        Control(transactions::watch) => read(-2, All, "WATCH key [key ...]"),
+        Control(transactions::unwatch) => read(1, Keys::None, "UNWATCH").switching(&[]),
+        Control(transactions::watch) => read(-2, All, "WATCH key [key ...]").switching(&[]),
     }
     "Scripts" {
         Node(scripts::eval) => write(-3, NumKeys(2), Nothing, "EVAL script count [key ...] [argument ...]").for_any_user().flagged(SCRIPT).running(Text),
@@ -311,19 +311,20 @@ macro_rules! with_table { ($reader:ident) => { $reader! {
         Server(scars::scars) => read(4, First, "SCARS key SCAN cursor | key END SERVE-OLDER|DELETE").for_admins(&[]).is(&[Internal]),
     }
     "The connection" {
-        Data(session::accept) => read(1, Keys::None, "ASKING"),
-        Server(auth::auth) => read(-2, Keys::None, "AUTH [user] password").for_unauthenticated().is(&[LogsIn]),
+        Data(session::accept) => read(1, Keys::None, "ASKING").switching(&[]),
+        Server(auth::auth) => read(-2, Keys::None, "AUTH [user] password").switching(&[]).for_unauthenticated().is(&[LogsIn]),
         Server(client::client) => read(-2, Keys::None,
             "CLIENT ID | GETNAME | SETNAME name | SETINFO attribute value | MAINT_NOTIFICATIONS ON|OFF | NO-HOLD ON|OFF | FORESEE command [arg ...] | SHARED ON|OFF | ORDERED ON|OFF [map-version] | SHARE NEW|JOIN [scope name id clients is-first ...] | CATCHUP | FENCE name generation log-id | WAITER name until-ns waited-ns | VOUCH until-ns [name ...] | CLAIM ON|LIST|ZSET|OFF [key ...] | BELL ON|OFF [key ...] | CLOCK | ROLE [READ-ONLY] | INFO | LIST [filter ...] | KILL filter [filter ...] | UNBLOCK id [TIMEOUT | ERROR]")
-            .doing(&[(Acts, &["kill", "unblock"])]),
+            .doing(&[(Acts, &["kill", "unblock"])])
+            .switching(&["clock", "cluster", "foresee", "getname", "help", "id", "info", "kill", "list", "no-evict", "no-touch", "pause", "setinfo", "setname", "unblock", "unpause"]),
         Data(session::echo) => read(2, Keys::None, "ECHO message").is(&[Constant]).doing(ASKS),
-        Server(session::hello) => read(-1, Keys::None, "HELLO [2 | 3 [AUTH user password] [SETNAME name]]").for_unauthenticated().is(&[LogsIn]),
+        Server(session::hello) => read(-1, Keys::None, "HELLO [2 | 3 [AUTH user password] [SETNAME name]]").switching(&[""]).for_unauthenticated().is(&[LogsIn]),
         Data(session::ping) => read(-1, Keys::None, "PING [message]").is(&[Constant]).doing(ASKS),
-        Control(session::quit) => read(-1, Keys::None, "QUIT").for_unauthenticated(),
+        Control(session::quit) => read(-1, Keys::None, "QUIT").switching(&[]).for_unauthenticated(),
         Data(session::accept) => read(1, Keys::None, "READONLY"),
         Data(session::accept) => read(1, Keys::None, "READWRITE"),
-        Control(session::reset) => read(1, Keys::None, "RESET"),
-        Data(session::select) => read(2, Keys::None, "SELECT 0").is(&[Constant]),
+        Control(session::reset) => read(1, Keys::None, "RESET").switching(&[]),
+        Data(session::select) => read(2, Keys::None, "SELECT 0").switching(&["0"]).is(&[Constant]),
         Data(session::wait) => read(3, Keys::None, "WAIT backups timeout-ms"),
         Data(session::waitaof) => read(4, Keys::None, "WAITAOF local backups timeout-ms"),
     }

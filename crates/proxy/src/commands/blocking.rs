@@ -10,7 +10,7 @@ use crate::cluster::{Cluster, PrivateLink};
 use crate::machine::Routes;
 use crate::replies::{unexpected, unless_error};
 use crate::request::{Body, Kind, Origin, Request};
-use scatterback_client::routing::{BEFORE_ALL_IDS, Losses, open_stream_ends};
+use scatterback_client::routing::{BEFORE_ALL_IDS, Losses, SLICE, open_stream_ends};
 use scatterback_client::{Command, Error};
 use scatterback_protocol::stamp::reading_in;
 use scatterback_resp::frames;
@@ -21,7 +21,6 @@ use std::pin::{Pin, pin};
 use std::time::Duration;
 use tokio::time::Instant;
 
-const SLICE: Duration = Duration::from_secs(60);
 /// A timeout of 0 would mean for ever.
 const SLICE_MIN: Duration = Duration::from_millis(1);
 /// A command that a node has had for this long is taken to have been waiting, and not to have

@@ -74,6 +74,40 @@ async fn a_dropped_pop_takes_no_later_element() {
     );
 }
 
+/// This thread is the runtime's only one, so none of the client's tasks runs after the drop.
+#[tokio::test]
+async fn a_dropped_pop_ends_at_once() {
+    let (fixture, client) = start(3 * PATIENCE).await;
+    let (owner, pop) = (fixture.owner("node-0", "q"), Command::write("BLPOP", "q"));
+    tokio::select! {
+        reply = client.call_node(client.owner(Slot::of(b"q")), pop.arg("0")) => panic!("{reply:?}"),
+        () = await_blocked(&client, 1) => {}
+    }
+    let began = std::time::Instant::now();
+    let info = || fixture.ask::<String>(&owner, redis::cmd("INFO").arg("clients"));
+    while !info().unwrap().contains("blocked_clients:0") {
+        assert!(began.elapsed() < PATIENCE, "it still waits");
+    }
+}
+
+/// To a node, a caller that is not polled looks like one whose close was lost.
+#[tokio::test]
+async fn an_element_is_popped_only_for_a_caller_that_is_still_there() {
+    let (_fixture, client) = start(3 * PATIENCE).await;
+    let mut pop = std::pin::pin!(client.call(Command::write("BLPOP", "q").arg("0")));
+    tokio::select! {
+        reply = &mut pop => panic!("{reply:?}"),
+        () = await_blocked(&client, 1) => {}
+    }
+    let push = client.call(Command::write("RPUSH", "q").arg("job"));
+    push.await.unwrap();
+    await_blocked(&client, 0).await;
+    let length = client.call(Command::read("LLEN", "q")).await;
+    assert_eq!(length, Ok(Reply::Integer(1)));
+    let job = ["q", "job"].map(|it| Reply::Bytes(it.into()));
+    assert_eq!(pop.await, Ok(Reply::Array(job.into())));
+}
+
 #[tokio::test]
 async fn an_endless_script_that_was_dropped_is_not_run_again_to_settle_it() {
     let (_fixture, client) = start(PATIENCE).await;
