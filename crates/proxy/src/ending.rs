@@ -16,6 +16,8 @@ pub struct Ending {
     latch: Latch,
     drops_input: Cell<bool>,
     reads_until: Cell<Option<Instant>>,
+    /// The session waits for the rest of a transaction. A library may send that on its next connection, by itself.
+    pub awaits_exec: Cell<bool>,
 }
 
 impl Ending {
@@ -41,7 +43,7 @@ impl Ending {
     }
 
     /// The proxy is stopping, and the client is still there.
-    fn is_only_stopping(&self) -> bool {
+    pub fn is_only_stopping(&self) -> bool {
         self.is_set() && !self.drops_input()
     }
 
@@ -67,6 +69,13 @@ impl Ending {
     }
 
     pub async fn wait(&self) {
-        self.latch.wait().await
+        self.latch.wait().await;
+        if self.awaits_exec.get()
+            && !self.drops_input()
+            && let Some(until) = self.reads_until.get()
+        {
+            // It is rare, and would add to the size of every connection's future.
+            Box::pin(tokio::time::sleep_until(until)).await
+        }
     }
 }

@@ -30,12 +30,14 @@ use crate::{Proxy, any_node};
 use futures_util::FutureExt;
 use futures_util::future::FusedFuture;
 use scatterback_client::{Command, Error};
+use scatterback_protocol::Time;
 use scatterback_resp::parser::{Parsed, Parser, REQUEST_BYTES_MAX};
 use scatterback_resp::shape::Split;
 use scatterback_resp::slot::Slot;
 use scatterback_resp::words::{Args, Keyword};
 use scatterback_spec::{Command as Entry, Does, Role, Trait, not_in_transaction};
 use smallvec::SmallVec;
+use std::cell::Cell;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::rc::Rc;
@@ -51,6 +53,8 @@ pub const UNAUTHENTICATED_TIMEOUT: Duration = Duration::from_secs(10);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 /// How often a connection that has ended is checked for replies that have not arrived.
 const LINGER_POLL: Duration = Duration::from_millis(20);
+/// A proxy that stops gives a client so long to read its last replies and close.
+const TIME_TO_READ: Duration = Duration::from_secs(1);
 
 pub const DISMISSED: &str = "its client has hung up while it waited, and the proxy is short of room, so no later command is run";
 
@@ -134,10 +138,15 @@ pub async fn serve(proxy: Rc<Proxy>, pipeline: Rc<Pipeline>, stream: Box<dyn Str
         Some(hang_up).filter(|it| !it.is_terminated() && !client.killed.is_set())
     };
     let time = || seat.cluster.time();
+    let last_sent = Cell::new(Time(0));
+    let after_each = |began| {
+        last_sent.set(began);
+        pipeline.note_progress(began)
+    };
     let hang_up = tokio::select! {
         biased;
         hang_up = converse => hang_up,
-        () = output.write_to(&mut writer, time, |began| pipeline.note_progress(began)) => None,
+        () = output.write_to(&mut writer, time, after_each) => None,
         () = client.killed.wait() => None,
     };
     pipeline.end_input();
@@ -146,17 +155,23 @@ pub async fn serve(proxy: Rc<Proxy>, pipeline: Rc<Pipeline>, stream: Box<dyn Str
     look();
     let tcp = seat.take_socket().filter(|_| seat.is_tcp);
     look();
+    let is_stopping = client.ending.is_only_stopping();
+    let is_behind = is_stopping && tcp.as_ref().is_some_and(|it| it.unacknowledged_bytes() > 0);
     seat.has_hung_up.set();
     client.kill();
     output.discard();
     proxy.hall.await_exit().await;
     let _ = timeout(CLOSE_TIMEOUT, writer.shutdown()).await;
     // A closed socket answers further requests with a reset, and drops the replies that it has not
-    // yet sent.
+    // yet sent. After a reset, a library may also drop those that it has not read, and send their requests again.
     if let (Some(hang_up), Some(socket)) = (hang_up, tcp) {
         let all_arrived = async {
             while socket.unacknowledged_bytes() > 0 {
                 sleep(LINGER_POLL).await;
+            }
+            if is_stopping {
+                let arrived = if is_behind { time() } else { last_sent.get() };
+                sleep(TIME_TO_READ.saturating_sub(time() - arrived)).await;
             }
         };
         tokio::select! {
@@ -304,11 +319,14 @@ impl Session {
         (self.output()).note_input_taken(read_bytes - begun, || {
             read_bytes + self.input.backlog_bytes()
         });
+        let awaits_exec = &self.client.ending.awaits_exec;
+        awaits_exec.set(self.transaction.is_some() || self.watch.is_some());
         let read = self.input.read(buffer, &self.client);
         let arrived = match self.identity.role {
             Some(_) => read.await,
             None => timeout_at(self.authenticate_by, read).await.ok()?,
         };
+        awaits_exec.set(false);
         self.read_bytes += buffer.len() - begun;
         let (failures, has_waited) = (&self.pipeline.failures, self.input.has_waited.get());
         (failures.has_new_timeout).update(|it| it && !has_waited);

@@ -33,6 +33,47 @@ fn a_proxy_that_stops_delivers_its_replies_although_the_client_goes_on_sending()
     assert!(client.read(1).len() > 500_000);
 }
 
+/// A library that meets a reset as it writes drops its unread replies, and sends their requests again.
+fn write_before_reading(after_stop: Duration) {
+    let rig = with_values_of(1);
+    let mut client = rig.connect();
+    client.ask("GETDEL a", 0);
+    client.peek();
+    rig.stop();
+    sleep(after_stop);
+    for _ in 0..5 {
+        sleep(Duration::from_millis(100));
+        client.0.write_all(b"PING\r\n").expect("it was reset");
+    }
+    assert_eq!(client.read(1), "$1 x");
+}
+
+#[test]
+fn a_proxy_that_stops_resets_no_client_that_has_yet_to_read_its_replies() {
+    write_before_reading(Duration::ZERO);
+}
+
+#[test]
+#[should_panic(expected = "it was reset")]
+fn known_bug_a_proxy_that_stops_resets_a_client_that_stands_still() {
+    write_before_reading(Duration::from_secs(2));
+}
+
+#[test]
+fn a_proxy_that_stops_waits_a_moment_for_the_rest_of_a_transaction() {
+    let rig = Rig::real(|_| {}, |_| None);
+    let (mut client, mut idle, mut slow) = (rig.connect(), rig.connect(), rig.connect());
+    idle.ask("PING", 1);
+    slow.ask("MULTI", 1);
+    client.ask("MULTI;INCR n", 2);
+    rig.stop();
+    assert!(idle.is_closed_by_the_proxy());
+    sleep(Duration::from_millis(100));
+    assert_eq!(client.ask("INCR n", 1), "+QUEUED");
+    assert_eq!(client.ask("EXEC", 1), "*2 :1 :2");
+    assert!(client.is_closed_by_the_proxy() && slow.is_closed_by_the_proxy());
+}
+
 /// The proxy is stopped during the first of two `GET`s, which have these requests between them.
 fn stop_during_pipeline(between: &str) {
     let (has_begun, is_stopping) = (Arc::new(Barrier::default()), Arc::new(Barrier::default()));
