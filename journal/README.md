@@ -104,6 +104,7 @@ master's keys waited until its whole log had been replayed.
 - [exactly-once.md](exactly-once.md): how a server may forget the replies that it has saved
 - [news-of-a-death.md](news-of-a-death.md): how proxies, the Rust client and stock clients hear of a new owner
 - [stock-clients.md](stock-clients.md): what stock Redis clients need to ride out a failure
+- [waits-of-the-rust-client.md](waits-of-the-rust-client.md): the Rust client's blocking pops take offers, and wait in slices
 - [abandoned-writes.md](abandoned-writes.md): dating each write at its door, and keeping the dates with the keys
 - [late-writes.md](late-writes.md) (replaced): one rule for the writes of a client that has given up, and what no server can do
 - [refused-pipelines.md](refused-pipelines.md): why a node holds a pipeline, and refuses its rest with the first

@@ -21,6 +21,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [failing-member-takes-every-turn](failing-member-takes-every-turn.md): A member of the store with a full disk kept sound ones out
 - [flaky-disk-counts](flaky-disk-counts.md): A disk that failed only some of its operations counted as a copy in between
 - [flood-without-login](flood-without-login.md): A flood of connections without a login kept users out, and got a node declared dead
+- [proxy-stop-doubles](proxy-stop-doubles.md): A clean stop of the proxy made Lettuce apply writes twice
 - [full-disks-refuse-deletes](full-disks-refuse-deletes.md): With full disks even deletes were refused
 - [function-messages-reordered](function-messages-reordered.md): A pipelined function's messages arrived out of order
 - [future-watermark](future-watermark.md): After all clocks had been fast, writes within ONCE were refused, or no key expired, until that time had really come
@@ -300,6 +301,11 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [rust-abandoned-writes](rust-abandoned-writes.md): The Rust client settled abandoned writes wrongly
 - [rust-blocking-commands](rust-blocking-commands.md): A blocking command in the Rust client held up others, and lost an element
 - [rust-client-no-build](rust-client-no-build.md): The Rust client did not compile as a dependency
+- [dropped-pop-takes-job](dropped-pop-takes-job.md): A dropped `BLPOP` of the Rust client took a job that was pushed later
+- [old-connection-takes-job](old-connection-takes-job.md): After a cut, a worker's old connection took its job
+- [subscribe-answers-others](subscribe-answers-others.md): `SUBSCRIBE` through the Rust client gave other callers wrong answers
+- [long-pop-forgotten](long-pop-forgotten.md): A long wait of the Rust client failed because of an old crash
+- [first-runtime-ends](first-runtime-ends.md): A Rust client that outlived its first runtime followed no failover
 - [rust-client-script](rust-client-script.md): After a script, the Rust client acknowledged a write that it never applied
 - [rust-gives-up-across-slots](rust-gives-up-across-slots.md): One crash made the Rust client give up a write across slots
 - [rust-sees-one-node](rust-sees-one-node.md): The Rust client passed one master's keys off as the cluster's
