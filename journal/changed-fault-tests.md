@@ -791,6 +791,10 @@ Each file lists the changes and their verdicts. Their second and third readers a
 
 - [review-heavy-loads.md](changed-fault-tests/review-heavy-loads.md)
 
+## Pauses that are complete, and rolls from 0.6.0
+
+- [pauses-and-rolls.md](changed-fault-tests/pauses-and-rolls.md)
+
 ## Dates by proof
 
 - [dates-by-proof.md](changed-fault-tests/dates-by-proof.md)

@@ -7,7 +7,7 @@ use crate::config::ENV_PREFIX;
 use crate::private::write_private;
 use anyhow::{Context, bail, ensure};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
+use rustix::process::{Pid, PidfdFlags, Signal, kill_process, pidfd_open, pidfd_send_signal};
 use scatterback_protocol::Addr;
 use scatterback_runtime::admin::Admin;
 use serde::{Deserialize, Serialize};
@@ -189,6 +189,23 @@ pub fn stop(running: &[Running]) -> anyhow::Result<()> {
 pub fn terminate(process: &Process) -> anyhow::Result<()> {
     let running = find_running(std::slice::from_ref(process))?;
     signal_and_wait(&Vec::from_iter(&running), Signal::TERM, Duration::MAX);
+    Ok(())
+}
+
+/// Pauses a child of ours, and waits until all of its threads have stopped or it has ended. The signal
+/// alone stops none of them before the first has run, and the others go on answering meanwhile.
+pub fn pause_child(pid: Pid) -> std::io::Result<()> {
+    kill_process(pid, Signal::STOP)?;
+    // `waitid` would wait for ever if a debugger holds one of them.
+    for thread in fs::read_dir(format!("/proc/{}/task", pid.as_raw_nonzero()))? {
+        let path = thread?.path().join("stat");
+        let is_running = |stat: String| {
+            (stat.rsplit_once(") ")).is_some_and(|it| it.1.starts_with(['R', 'S', 'D']))
+        };
+        while fs::read_to_string(&path).is_ok_and(is_running) {
+            std::thread::sleep(Duration::from_micros(100));
+        }
+    }
     Ok(())
 }
 
