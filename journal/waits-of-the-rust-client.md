@@ -27,7 +27,17 @@ A slice's end is no deadline. At first the request's own timer went by the slice
 
 An offer is made to a connection. The request keeps that until its next attempt, since from the pool it might get another, for which the element is set aside.
 
+## What the offers brought to light
+
+The independent test's load ran under random faults, with five kinds of pop. One fault resets only the node's end of a connection, so that the client hears nothing.
+Under that fault alone, the old client had no error in 25 s. The new one had 16 `Unknown`s, and six jobs were popped for them.
+
+The client's first probe came after 5 s of quiet, which is also its whole timeout. The old client had been lucky: its pops mostly waited for less than a delayed acknowledgement, so TCP sent them again after 200 ms and drew a reset.
+Now the reply to `CLIENT WAITER` acknowledges them at once. So we read it; we did not trace the packets. The first probe now comes after 2 s, and two further runs had no error.
+
 ## Cost
+
+An idle connection of the client or of a proxy sends a probe every 2 s, where it was 5 s.
 
 A pop that has waited takes one more round trip. One that finds its element at once does not.
 Five nodes and both clients shared three cores of a busy machine, in the profile for development, so these figures are rough. Each is of three alternating runs.

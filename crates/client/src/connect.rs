@@ -22,6 +22,8 @@ const STAGGER: Duration = Duration::from_millis(100);
 const ATTEMPTS_MAX: usize = 10;
 /// A connection is closed once the node's machine has taken none of its data or probes for this long.
 const UNACKNOWLEDGED_MAX: Duration = Duration::from_secs(10);
+/// Only a probe shows that the other end has lost a connection. That must leave time for a repeat within the default timeout.
+const QUIET_BEFORE_PROBES: Duration = Duration::from_secs(2);
 
 /// A connection, with or without TLS.
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
@@ -109,7 +111,7 @@ fn close_when_dead(socket: &TcpStream) -> io::Result<()> {
     let socket = socket2::SockRef::from(socket);
     #[cfg(target_os = "linux")]
     socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_MAX))?;
-    let probes = socket2::TcpKeepalive::new().with_time(UNACKNOWLEDGED_MAX / 2);
+    let probes = socket2::TcpKeepalive::new().with_time(QUIET_BEFORE_PROBES);
     socket.set_tcp_keepalive(&probes.with_interval(UNACKNOWLEDGED_MAX / 10))
 }
 
