@@ -215,6 +215,16 @@ mod tests {
         assert_eq!(end, Err(io::ErrorKind::ConnectionReset));
     }
 
+    #[tokio::test]
+    async fn a_connection_can_be_lost_unseen_twice_within_the_default_timeout() {
+        let node = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let socket = TcpStream::connect(node.local_addr().unwrap());
+        let socket = socket.await.unwrap();
+        close_when_dead(&socket).unwrap();
+        let quiet = socket2::SockRef::from(&socket).tcp_keepalive_time();
+        assert!(2 * quiet.unwrap() < crate::Options::default().timeout);
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_lost_attempt_is_not_waited_for_and_a_slow_one_is_not_given_up() {
         assert_eq!(connected_after(250, 1).await, Some(301));
