@@ -73,6 +73,11 @@ pub trait Host {
         self.map().is_some_and(has_one).then(SteadyClock::default)
     }
 
+    /// Keys expire by the least that the time can be. This is the most, if that is more.
+    fn latest_ms(&self) -> u64 {
+        0
+    }
+
     /// Converts between dates and the time by which keys expire.
     fn calendar(&self) -> Calendar {
         self.map().map(|it| it.calendar).unwrap_or_default()

@@ -332,6 +332,7 @@ impl<'a> Request<'a> {
         let needed = self.session.map_version_min;
         let is_map_behind = needed > 0 && self.host.map().is_none_or(|it| it.version < needed);
         self.shared.written.begin_request();
+        let latest_ms = self.host.latest_ms();
         let (log, in_slot) = (self.host.log(), slot.unwrap_or_default());
         let mut keys = View::new(log, in_slot, final_above, wall_ms, seed, self.arena);
         // No cluster runs below these levels. Tests do, to make the entries that old disks still hold.
@@ -339,7 +340,7 @@ impl<'a> Request<'a> {
         keys.may_chunk = self.shared.feature_level >= Some(FeatureLevel::RELEASE_0_3);
         keys.level = self.shared.feature_level.unwrap_or_default();
         (keys.deadline, keys.calendar) = (self.shared.timer.deadline(), calendar);
-        keys.hints = &self.shared.hints;
+        (keys.hints, keys.latest_ms) = (&self.shared.hints, latest_ms);
         Call {
             data: datatypes::Call {
                 args: self.args,

@@ -145,7 +145,7 @@ impl Active {
                 if let Some((log, health)) = incarnation
                     && let Some(clocks) = health.clocks
                 {
-                    self.timekeeper.heard_node((node, log), clocks, turn.now);
+                    self.timekeeper.heard_node((node, log), clocks, turn);
                 }
                 let was_walked = self.detector.reports_walks(node);
                 self.detector.ponged(node, incarnation, figures, turn);
@@ -230,7 +230,7 @@ impl Active {
             }
             ToCoordinator::Watching(build, _, _, consent, clocks) => {
                 if let Some(clocks) = clocks {
-                    self.timekeeper.heard_standby(*clocks, turn.now);
+                    self.timekeeper.heard_standby(*clocks, turn);
                 }
                 self.probation.hear_standby(consent, turn);
                 self.answer_standby(from, build, turn)
@@ -527,6 +527,7 @@ impl Active {
                 counter: state.counter,
                 heard_ms: None,
                 postmark: None,
+                clock: Some(turn.clock()),
             };
             turn.out.send(standby, leading);
         }

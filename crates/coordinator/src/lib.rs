@@ -45,7 +45,7 @@ use scatterback_protocol::machine::{Input, Machine, Outbox};
 use scatterback_protocol::map::site::Domain;
 use scatterback_protocol::message::{Message, ToCoordinator, ToNode};
 use scatterback_protocol::pulse::PulseOrder;
-use scatterback_protocol::steady::{ClockId, Clocks};
+use scatterback_protocol::steady::{ClockId, Clocks, Sighting};
 use scatterback_protocol::store::RESTART_MIN;
 use scatterback_protocol::store::StoreReply;
 use scatterback_protocol::{Addr, Clock, ClusterId, FeatureLevel, FeatureLevels, Time, Timing};
@@ -105,6 +105,7 @@ pub struct Coordinator {
     highest_counter: u64,
     clock: Clock,
     gossip: Gossip,
+    sighting: Sighting,
     ticks: Ticks,
     tick_at: Time,
     /// It has been paused for so long that the store may have restarted, and has yet to act on that.
@@ -147,6 +148,15 @@ struct Turn<'a> {
 }
 
 impl Turn<'_> {
+    fn clock(&self) -> (ClockId, u64) {
+        (self.config.clocks(self.now).id, self.now.0)
+    }
+
+    /// For how long it has run since that tick. A stall counts for nothing.
+    fn since(&self, ticks: Ticks) -> Duration {
+        self.config.tick() * (self.ticks - ticks).try_into().unwrap_or(u32::MAX)
+    }
+
     /// Whether this tick is one of those that come once in the period.
     fn is_due(&self, period: fn(Timing) -> Duration) -> bool {
         self.ticks.is_multiple_of(self.config.ticks_in(period))
@@ -198,6 +208,7 @@ impl Coordinator {
             highest_counter: 0,
             clock: Clock::default(),
             gossip: Gossip::default(),
+            sighting: Sighting::default(),
             ticks: 0,
             tick_at: Time(0),
             was_paused: false,
@@ -324,7 +335,8 @@ impl Coordinator {
             self.pulses.answered(self.clock.now, incarnation.0);
         }
         self.gossip.hear(from, &message, self.clock.now);
-        if let ToCoordinator::Leading { .. } = message {
+        if let ToCoordinator::Leading { clock, .. } = message {
+            self.sighting = clock.map_or(self.sighting, |it| Sighting::new(it, self.clock.now));
             (self.lateness).hear_leader(from, self.clock.now, self.config.timing);
         }
         let highest_counter = self.highest_counter;
@@ -355,7 +367,10 @@ impl Coordinator {
             }
             self.gossip.complete(*to, message, self.clock.now);
             if let Message::Coordinator(ToCoordinator::Watching(.., clocks)) = message {
-                *clocks = Some(Box::new(self.config.clocks(self.clock.now)));
+                *clocks = Some(Box::new(Clocks {
+                    sighting: Some(self.sighting),
+                    ..self.config.clocks(self.clock.now)
+                }));
             }
         }
     }

@@ -47,7 +47,7 @@ pub fn restore(call: &mut Call) -> Outcome {
         0 => None,
         at if options.is_absolute => Some(call.keys.deadline_at(at as u64)),
         ms => {
-            let date_ms = ms.saturating_add_unsigned(calendar.date_ms(call.keys.now_ms()));
+            let date_ms = ms.saturating_add_unsigned(call.keys.origin_ms());
             Some(calendar.lifetime_until(date_ms as u64))
         }
     };

@@ -74,6 +74,8 @@ impl Unit {
             .and_then(|ms| ms.checked_add_unsigned(self.origin_ms(call)));
         let date_ms = date_ms.ok_or_else(|| invalid_time(call))?.max(0) as u64;
         Ok(match self {
+            // No lifetime at all has ended by any bound of the time.
+            Unit::Seconds | Unit::Milliseconds if amount <= 0 => 0,
             Unit::Seconds | Unit::Milliseconds => call.keys.calendar.lifetime_until(date_ms),
             Unit::UnixSeconds | Unit::UnixMilliseconds => call.keys.deadline_at(date_ms),
         })
@@ -82,7 +84,7 @@ impl Unit {
     /// The date from which it counts.
     fn origin_ms(self, call: &Call) -> u64 {
         match self {
-            Unit::Seconds | Unit::Milliseconds => call.keys.calendar.date_ms(call.keys.now_ms()),
+            Unit::Seconds | Unit::Milliseconds => call.keys.origin_ms(),
             Unit::UnixSeconds | Unit::UnixMilliseconds => 0,
         }
     }

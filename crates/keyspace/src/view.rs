@@ -77,6 +77,8 @@ fn key_work(key: &[u8]) -> usize {
 pub struct View<'a: 'log, 'log> {
     /// The time in milliseconds by which the whole request judges expiry.
     wall_ms: u64,
+    /// The most that the time can be, if that is more.
+    pub latest_ms: u64,
     has_used_time: Cell<bool>,
     /// How often it has been given a write.
     puts: usize,
@@ -190,7 +192,7 @@ impl<'a, 'log> View<'a, 'log> {
         let mut it = View::of(source, home.slot, None, home.wall_ms, home.seed, home.arena);
         (it.may_tie, it.may_chunk, it.deadline) = (home.may_tie, home.may_chunk, home.deadline);
         (it.work_max, it.bytes_max, it.level) = (home.work_max, home.bytes_max, home.level);
-        it.calendar = home.calendar;
+        (it.calendar, it.latest_ms) = (home.calendar, home.latest_ms);
         it
     }
 
@@ -238,6 +240,7 @@ impl<'a, 'log> View<'a, 'log> {
         View {
             slot,
             wall_ms,
+            latest_ms: 0,
             has_used_time: Cell::new(false),
             puts: 0,
             seed,
@@ -738,6 +741,11 @@ impl<'a, 'log> View<'a, 'log> {
     /// The deadline for a date that the client has named.
     pub fn deadline_at(&self, date_ms: u64) -> u64 {
         self.calendar.deadline_at(date_ms, self.wall_ms, self.level)
+    }
+
+    /// The date from which lifetimes count (rule: clocks-are-outvoted).
+    pub fn origin_ms(&self) -> u64 {
+        self.calendar.date_ms(self.now_ms().max(self.latest_ms))
     }
 
     /// The time by which keys expire, in milliseconds.

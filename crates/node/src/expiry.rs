@@ -109,6 +109,19 @@ impl ExpiryClock {
         self.wall_ms
     }
 
+    /// The most that the time can be, if the answers leave that open.
+    pub fn latest_ms(&self) -> u64 {
+        let is_known = !Mutant::LifetimeFromLowerBound.is_on() && !Mutant::TrustOwnClock.is_on();
+        self.steady.latest_ms().filter(|_| is_known).unwrap_or(0)
+    }
+
+    /// When it was last polled, the time by which keys expired then, and that from which lifetimes counted.
+    pub fn steady_times(&self) -> Option<(Time, [u64; 2])> {
+        let (at, least_ms) = (self.steady.polled_at(), self.steady.now_ms()?);
+        let times = [least_ms, least_ms.max(self.latest_ms())];
+        (self.certainty(at) == Certainty::Sure).then_some((at, times))
+    }
+
     pub fn steady_clock(&self) -> Option<SteadyClock> {
         self.steady.clock()
     }
@@ -147,6 +160,12 @@ impl ExpiryClock {
         me: Option<LogId>,
         out: &mut Outbox,
     ) {
+        if let &ToNode::Ping {
+            clock: Some(clock), ..
+        } = message
+        {
+            self.steady.sight(clock, now);
+        }
         match (message, &mut self.wall_time, me) {
             (&ToNode::AskSteadyTime(it), _, Some(me)) => {
                 self.steady.asked((from, it), me, now, out)

@@ -162,6 +162,10 @@ impl Host for NodeHost<'_> {
         self.expiry.steady_clock()
     }
 
+    fn latest_ms(&self) -> u64 {
+        self.expiry.latest_ms()
+    }
+
     fn calendar(&self) -> Calendar {
         self.map.calendar
     }

@@ -3,11 +3,16 @@
 //! It is the node's own clock plus an offset. In each round the node asks a [`Panel`], and keeps its offset within what
 //! their middle clock can be. Between rounds, a sign that its own clock has stood still or leapt puts it *in doubt*, and
 //! it uses the time for nothing until a new round has settled that.
+//!
+//! The offset is a guess. Keys expire by the least that the answers allow, and lifetimes count from the most, so neither
+//! a slow answer nor the quicker one that narrows it shortens anything.
 
+mod crystal;
 mod jurors;
 mod lag;
 mod panel;
 
+use crystal::Crystal;
 use jurors::{Jurors, Step};
 use lag::Lag;
 use panel::Panel;
@@ -19,15 +24,13 @@ use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::{ClusterMap, Member};
 use scatterback_protocol::message::ToNode;
 use scatterback_protocol::steady::{
-    Answer, Bounds, ClockId, Clocks, Era, PACE_MAX_PPM, Question, STEP_MIN, nanos, nudge,
+    Answer, Bounds, CLOSE, ClockId, Clocks, Era, PACE_MAX_PPM, Question, STEP_MIN, Sighting, Tally,
+    Vote, nanos, nudge,
 };
 use scatterback_protocol::time::drift;
 use scatterback_protocol::{Addr, Clock, LogId, Steady, SteadyClock, Time, Timing};
 use std::collections::BTreeMap;
-use std::time::Duration;
 
-/// Answers that place the time this closely end a doubt at once.
-const PRECISE: Duration = Duration::from_millis(2);
 /// Commands wait out a correction backwards of up to this much, and see no time twice. A lifetime can end so much early.
 const STANDSTILL_MAX_MS: u64 = 1;
 /// A greater correction is logged.
@@ -43,6 +46,10 @@ pub struct SteadyTime {
     era: Era,
     /// None until it has learnt the time of that era.
     clock: Option<SteadyClock>,
+    /// While its own clock has the time only from slow answers, that lies so far to each side of the offset.
+    slack: Option<Bounds>,
+    crystal: Crystal,
+    sighting: Sighting,
     doubt: Option<Doubt>,
     /// When a doubt last ended with a correction.
     sure_since: Time,
@@ -59,7 +66,9 @@ pub struct SteadyTime {
     /// The last poll, and how far the wall clock was ahead then.
     polled_at: Time,
     wall: i64,
+    /// The least and the most that the time could be then.
     shown_ms: u64,
+    latest_ms: u64,
 }
 
 struct Doubt {
@@ -75,6 +84,9 @@ impl SteadyTime {
             id,
             era: Era::default(),
             clock: None,
+            slack: None,
+            crystal: Crystal::unknown(),
+            sighting: Sighting::default(),
             doubt: Some(Doubt {
                 since: Time(0),
                 offset: None,
@@ -90,6 +102,7 @@ impl SteadyTime {
             polled_at: Time(0),
             wall: 0,
             shown_ms: 0,
+            latest_ms: 0,
         }
     }
 
@@ -97,9 +110,26 @@ impl SteadyTime {
         self.clock
     }
 
-    /// The time at the last poll, in milliseconds.
+    /// The least that the time could be at the last poll, in milliseconds.
     pub fn now_ms(&self) -> Option<u64> {
         self.clock.map(|_| self.shown_ms)
+    }
+
+    /// The most.
+    pub fn latest_ms(&self) -> Option<u64> {
+        self.clock.map(|_| self.latest_ms)
+    }
+
+    /// When that poll was.
+    pub fn polled_at(&self) -> Time {
+        self.polled_at
+    }
+
+    fn vote(&self) -> Option<Vote> {
+        self.clock.map(|it| Vote {
+            bounds: self.slack.unwrap_or_default().shifted(it.offset()),
+            is_rough: self.slack.is_some(),
+        })
     }
 
     pub fn certainty(&self, now: Time) -> Certainty {
@@ -120,7 +150,14 @@ impl SteadyTime {
             own: now.0,
             wall: self.wall,
             kept: self.clock.map(|it| (self.era.number, it.offset())),
+            slack: self.slack,
+            sighting: Some(self.sighting),
         }
+    }
+
+    /// The active coordinator's clock showed this before now.
+    pub fn sight(&mut self, clock: (ClockId, u64), now: Time) {
+        self.sighting = Sighting::new(clock, now);
     }
 
     /// A node that was declared dead may have been paused, with its clocks standing still.
@@ -135,6 +172,7 @@ impl SteadyTime {
         let offset = self.clock.map(SteadyClock::offset);
         self.doubt.get_or_insert(Doubt { since: now, offset });
         self.panel.abandon_round();
+        self.crystal.forget_rounds();
     }
 
     pub fn set_pace(&mut self, ppm: i16, now: Time) {
@@ -191,8 +229,9 @@ impl SteadyTime {
         }
         let time = self.clock.map(|it| it.at(now));
         // No question comes from the future, beyond what clocks drift between rounds.
-        if let Some((own, theirs)) = time.zip(question.time)
-            && theirs > own + drift(self.timing.heartbeat() * 2)
+        if let Some((own, theirs)) = self.vote().zip(question.time)
+            && theirs
+                > SteadyClock::new(own.bounds.greatest).at(now) + drift(self.timing.heartbeat() * 2)
             && (question.era, self.doubt.is_none()) == (self.era.number, true)
         {
             self.doubt(now);
@@ -202,6 +241,7 @@ impl SteadyTime {
             era: self.era.number,
             asked_at: question.asked_at,
             time,
+            slack: self.slack,
         };
         out.send(asker, ToNode::SteadyTime(answer));
     }
@@ -219,7 +259,7 @@ impl SteadyTime {
         let least = Steady::from_ms(clock.wall_ms).offset_from(now);
         let wall = self.wall.clamp(least, least.saturating_add(1_000_000));
         // Some hypervisors step a guest's wall clock after they have hidden a pause from its others.
-        let has_stepped = wall.saturating_sub(self.wall) > nanos(passed / 8 + PRECISE * 50);
+        let has_stepped = wall.saturating_sub(self.wall) > nanos(passed / 8 + CLOSE * 50);
         if has_stepped || passed > self.timing.heartbeat() * 2 {
             self.doubt(now);
         }
@@ -230,7 +270,9 @@ impl SteadyTime {
             }
             let passed = now.min(self.pace.1) - std::mem::replace(&mut self.paced_at, now);
             if let Some(it) = &mut self.clock {
-                it.slew(nanos(passed) * self.pace.0 / 1_000_000);
+                let by = nanos(passed) * self.pace.0 / 1_000_000;
+                it.slew(by);
+                self.crystal.slew(by);
             }
         }
         self.show(now);
@@ -240,7 +282,8 @@ impl SteadyTime {
         if let Some(era) = map.era.filter(|it| it.number > self.era.number) {
             self.era = era;
             self.clock = (era.founder == me).then(|| SteadyClock::new(era.offset));
-            (self.doubt, self.shown_ms, self.sure_since) = (None, 0, now);
+            (self.doubt, self.slack, self.sure_since) = (None, None, now);
+            (self.shown_ms, self.latest_ms) = (0, 0);
             self.doubt(now);
             self.show(now);
             for question in std::mem::take(&mut self.early) {
@@ -266,60 +309,114 @@ impl SteadyTime {
         let question = Question {
             era: self.era.number,
             asked_at: now.0,
-            time: self.clock.map(|it| it.at(now)),
+            time: (self.vote()).map(|it| SteadyClock::new(it.bounds.least).at(now)),
         };
-        let founder = self.clock.is_none().then_some(self.era.founder);
+        let founder = (self.vote().is_none_or(|it| it.is_rough)).then_some(self.era.founder);
         (self.panel).ask(question, (self.doubt.is_some(), founder), (me, map), out)
     }
 
     fn count(&mut self, now: Time, is_over: bool) {
         let (mut tally, tolerance) = (self.panel.tally(now), drift(self.timing.heartbeat()));
-        tally.own = self.clock.map(SteadyClock::offset);
         // A node without a time takes one from those that it hears, so as to have a vote. It stays in doubt.
-        if tally.own.is_none() && self.panel.round_age(now) >= self.timing.retry() {
-            tally.own = tally.middle_of_the_heard(tolerance).map(Bounds::middle);
-            self.clock = tally.own.map(SteadyClock::new);
+        if self.clock.is_none()
+            && self.panel.round_age(now) >= self.timing.retry()
+            && let Some(heard) = tally.middle_of_the_heard(tolerance)
+        {
+            self.correct(heard.middle(), heard, now);
         }
+        tally.own = self.vote();
         let middle = match is_over || Mutant::FirstClockDecides.is_on() {
             true => tally.middle_of_the_heard(tolerance),
             false => tally.middle(),
         };
-        let Some(middle) = middle else {
+        let Some(middle) = middle.filter(|it| it.is_finite()) else {
+            // The bounds widen for as long as rounds settle nothing.
+            if let Some(clock) = self.clock.as_mut().filter(|_| is_over) {
+                clock.prove(clock.bounds(now), now, self.crystal.ppm());
+            }
             return;
         };
         // The longer that it has asked in vain for a close answer, the wider one will do.
-        let is_settled = is_over || middle.width() <= PRECISE.max(self.panel.round_age(now) / 4);
-        let guess = tally.guess().filter(|_| is_settled || tally.silent == 0);
-        let mut offset = match tally.own {
-            Some(own) => own,
-            None if is_settled => guess.unwrap_or(middle.middle()),
-            None => return,
-        };
-        if let Some(guess) = guess {
-            if self.doubt.is_some() && !middle.contains(offset) {
-                offset = guess;
-            } else if (is_over || self.panel.is_complete())
-                && self.panel.is_newer_than(self.nudged_at)
-            {
-                let passed = now - std::mem::replace(&mut self.nudged_at, now);
-                offset = nudge(offset, guess, passed.min(self.timing.heartbeat()));
-            }
+        let is_settled = is_over || middle.width() <= CLOSE.max(self.panel.round_age(now) / 4);
+        if tally.own.is_none() && !is_settled {
+            return;
         }
+        let before = self.clock;
+        if tally.own.is_some_and(|it| it.is_refuted_by(middle)) && !is_settled {
+            let offset = before.map(SteadyClock::offset);
+            self.doubt.get_or_insert(Doubt { since: now, offset });
+        }
+        let offset = self.next_offset(&tally, middle, (is_settled, is_over), now);
         self.correct(offset, middle, now);
-        if let Some(doubt) = self.doubt.take_if(|_| is_settled) {
-            let offset = self.clock.expect("it was corrected").offset();
-            if (doubt.offset).is_none_or(|it| it.abs_diff(offset) > nanos(STEP_MIN) as u64) {
-                self.sure_since = now;
-            }
+        let clock = self.clock.as_mut().expect("it was corrected");
+        // What earlier rounds have proven holds no more if the clock may have stood still or leapt since.
+        let known = before.map_or(middle, |it| it.bounds(now));
+        let is_void = self.doubt.is_some() || known.shared_with(middle).is_none();
+        if is_void {
+            self.latest_ms = 0;
+        }
+        let proven = match is_void && is_settled {
+            true => middle,
+            false => known.clamped_to(middle),
+        };
+        let is_trusting = Mutant::MiddleOfSlowAnswers.is_on();
+        let proven = [proven, Bounds::point(clock.offset())][usize::from(is_trusting)];
+        clock.prove(proven, now, self.crystal.ppm());
+        if let Some(doubt) = self.doubt.take_if(|_| is_settled)
+            && (doubt.offset).is_none_or(|it| it.abs_diff(clock.offset()) > nanos(STEP_MIN) as u64)
+        {
+            self.sure_since = now;
         }
     }
 
-    fn correct(&mut self, offset: i64, middle: Bounds, now: Time) {
-        let offset = match self.clock {
-            Some(own) if Mutant::KeepOwnTime.is_on() => own.offset(),
-            _ => offset.clamp(middle.least, middle.greatest),
+    /// The best guess. That of a node which has the time only follows the others' slowly, once in a round.
+    fn next_offset(
+        &mut self,
+        tally: &Tally,
+        middle: Bounds,
+        (is_settled, is_over): (bool, bool),
+        now: Time,
+    ) -> i64 {
+        let guess = tally.guess().filter(|_| is_settled || tally.silent == 0);
+        let Some(mut offset) = self.clock.map(SteadyClock::offset) else {
+            return guess.unwrap_or(middle.middle());
         };
-        let clock = self.clock.get_or_insert(SteadyClock::new(offset));
+        let Some(guess) = guess else {
+            return offset;
+        };
+        let is_lost = self.slack.is_some() || self.doubt.is_some() && !middle.contains(offset);
+        if (is_over || self.panel.is_complete()) && self.panel.is_newer_than(self.nudged_at) {
+            let passed = now - std::mem::replace(&mut self.nudged_at, now);
+            let toward = |from, to| nudge(from, to, passed.min(self.timing.heartbeat()));
+            offset = toward(offset, guess);
+            // On slow links no answer is ever close. The vote then closes in at the rate at which any time may move.
+            if let Some(it) = &mut self.slack {
+                (it.least, it.greatest) = (toward(it.least, 0), toward(it.greatest, 0));
+            }
+            self.crystal.measure(middle, now);
+            if !self.crystal.is_sound() || middle.width() > CLOSE {
+                self.panel.quicken();
+            }
+        }
+        if is_lost { guess } else { offset }
+    }
+
+    fn correct(&mut self, guess: i64, middle: Bounds, now: Time) {
+        let vote = match self.vote() {
+            Some(own) if Mutant::KeepOwnTime.is_on() => own,
+            _ if Mutant::MiddleOfSlowAnswers.is_on() => {
+                Vote::within(Bounds::point(guess).clamped_to(middle), guess)
+            }
+            Some(own) => own.after(middle, guess),
+            None => Vote::within(middle, guess),
+        };
+        let offset = guess.clamp(vote.bounds.least, vote.bounds.greatest);
+        self.slack = (vote.is_rough).then(|| vote.bounds.shifted(offset.saturating_neg()));
+        let clock = self.clock.get_or_insert_with(|| {
+            let mut clock = SteadyClock::new(offset);
+            clock.prove(middle, now, self.crystal.ppm());
+            clock
+        });
         let by_ms = offset.saturating_sub(clock.offset()) / 1_000_000;
         if by_ms.unsigned_abs() > NOTEWORTHY_MS {
             tracing::warn!(
@@ -330,11 +427,20 @@ impl SteadyTime {
         clock.correct(offset, now);
     }
 
+    /// Only whole milliseconds between the offset and a bound count, so a node with close bounds shows one time.
     fn show(&mut self, now: Time) {
-        let ms = self.clock.map_or(0, |it| it.at(now).ms());
-        if ms > self.shown_ms || ms + STANDSTILL_MAX_MS < self.shown_ms {
-            self.shown_ms = ms;
+        let Some(clock) = self.clock else {
+            return;
+        };
+        let (ms, proven) = (clock.at(now).ms(), clock.proven());
+        let [below, above] =
+            [proven.least, proven.greatest].map(|it| it.abs_diff(clock.offset()) / 1_000_000);
+        let (least, most) = (ms.saturating_sub(below), ms.saturating_add(above));
+        if least > self.shown_ms || least + STANDSTILL_MAX_MS < self.shown_ms {
+            self.shown_ms = least;
         }
+        // It stands still while the bounds narrow, so that no key seems to have more time left than it was given.
+        self.latest_ms = self.latest_ms.max(most);
     }
 }
 

@@ -117,11 +117,10 @@ pub struct Health {
 }
 
 impl Health {
-    /// The time by which it expires keys, a moment ago.
+    /// The least that the time by which it expires keys can be, a moment ago.
     pub fn expiry_ms(&self) -> u64 {
-        let steady = self
-            .clocks
-            .and_then(|it| Some(it.own.saturating_add_signed(it.kept?.1)));
+        let least = |it: crate::steady::Clocks| Some(it.time_of(it.kept?.0)?.least);
+        let steady = (self.clocks).and_then(|it| Some(it.own.saturating_add_signed(least(it)?)));
         steady.map_or(self.cluster_ms(), |it| crate::Steady(it).ms())
     }
 

@@ -166,6 +166,9 @@ pub enum ToNode {
         /// From the active coordinator: by how many millionths the steady time is to run fast.
         #[n(22)]
         pace_ppm: Option<i16>,
+        /// From the active coordinator: its own clock, for a [`Sighting`](crate::steady::Sighting).
+        #[n(23)]
+        clock: Option<(crate::steady::ClockId, u64)>,
     },
     /// The coordinator cannot reach this peer, and wants this node to probe it.
     #[n(2)]

@@ -10,11 +10,11 @@ pub mod deadline;
 mod era;
 mod follower;
 
-pub use agreement::{Answer, Question, Tally, nudge};
+pub use agreement::{Answer, Question, Tally, Vote, nudge};
 pub use calendar::{Calendar, PACE_MAX_PPM, Walls};
 pub use era::{
-    ANCHORS_RENEWED, Anchor, Basis, ClockId, Clocks, Era, Evidence, Founding, TimeRecord, Wait,
-    Witness, founding,
+    ANCHORS_RENEWED, Anchor, Basis, ClockId, Clocks, Era, Evidence, Founding, Sighting, TimeRecord,
+    Wait, Witness, founding,
 };
 pub use follower::{Follower, QUESTION};
 
@@ -25,6 +25,8 @@ use std::time::Duration;
 
 /// A correction of more than this is no drift: the process's own clock has stood still, or leapt.
 pub const STEP_MIN: Duration = Duration::from_millis(1);
+/// Bounds that are no further apart than this are *close*, and nobody asks again to narrow them.
+pub const CLOSE: Duration = Duration::from_millis(2);
 
 /// A reading of the steady time, in nanoseconds. It means the same to every process of the cluster. It
 /// starts near the time since 1970, but only a calendar makes a date of it.
@@ -38,12 +40,19 @@ pub struct SteadyClock {
     offset: i64,
     /// When the offset last stepped ahead, and what it was until then.
     step: Option<(Time, i64)>,
+    /// The offset is a guess. What was last proven lies so far to each side of it.
+    slack: Bounds,
+    /// When that was, and by how many millionths of the time since then each side widens.
+    proven_at: Time,
+    drift_ppm: u32,
 }
 
-/// Where another process's answer puts the offset: its clock was read between the question and the answer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// Where an offset lies. An answer gives two bounds, since its clock was read between the question and the answer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct Bounds {
+    #[n(0)]
     pub least: i64,
+    #[n(1)]
     pub greatest: i64,
 }
 
@@ -87,7 +96,10 @@ impl Sub for Steady {
 
 impl SteadyClock {
     pub fn new(offset: i64) -> SteadyClock {
-        SteadyClock { offset, step: None }
+        SteadyClock {
+            offset,
+            ..SteadyClock::default()
+        }
     }
 
     /// A time from before the last step keeps the earlier offset, since a hidden pause may lie between it and now.
@@ -111,6 +123,30 @@ impl SteadyClock {
         self.offset
     }
 
+    /// Where the offset of the cluster's middle clock lies at that time, unless a pause or a leap is still hidden. So two
+    /// nodes differ by no more than their bounds allow together.
+    #[inline]
+    pub fn bounds(self, own: Time) -> Bounds {
+        let age_ms = own.0.abs_diff(self.proven_at.0).div_ceil(1_000_000);
+        let drift = Duration::from_nanos(age_ms.saturating_mul(self.drift_ppm.into()));
+        let mut bounds = self.proven().widened(drift);
+        if let Some((_, earlier)) = self.step.filter(|it| own < it.0) {
+            bounds.least = (bounds.least).saturating_sub(self.offset.saturating_sub(earlier));
+        }
+        bounds
+    }
+
+    /// The same when it was last proven.
+    #[inline]
+    pub fn proven(self) -> Bounds {
+        self.slack.shifted(self.offset)
+    }
+
+    pub fn prove(&mut self, bounds: Bounds, at: Time, drift_ppm: u32) {
+        self.slack = (bounds.with(self.offset)).shifted(self.offset.saturating_neg());
+        (self.proven_at, self.drift_ppm) = (at, drift_ppm);
+    }
+
     pub fn slew(&mut self, by: i64) {
         self.offset = self.offset.saturating_add(by);
     }
@@ -130,6 +166,13 @@ impl Bounds {
         greatest: i64::MAX,
     };
 
+    pub fn point(offset: i64) -> Bounds {
+        Bounds {
+            least: offset,
+            greatest: offset,
+        }
+    }
+
     pub fn new(asked_at: Time, reading: Steady, answered_at: Time) -> Bounds {
         Bounds {
             least: reading.offset_from(answered_at.max(asked_at)),
@@ -143,6 +186,10 @@ impl Bounds {
             least: median(all.clone().map(|it| it.least))?,
             greatest: median(all.map(|it| it.greatest))?,
         })
+    }
+
+    pub fn is_finite(self) -> bool {
+        self.least > i64::MIN && self.greatest < i64::MAX
     }
 
     pub fn contains(self, offset: i64) -> bool {
@@ -164,6 +211,26 @@ impl Bounds {
         }
     }
 
+    pub fn shifted(self, by: i64) -> Bounds {
+        self + Bounds::point(by)
+    }
+
+    /// Stretched as far as it takes to contain this offset.
+    pub fn with(self, offset: i64) -> Bounds {
+        Bounds {
+            least: self.least.min(offset),
+            greatest: self.greatest.max(offset),
+        }
+    }
+
+    /// What both allow, or else the nearest offset that `other` does.
+    pub fn clamped_to(self, other: Bounds) -> Bounds {
+        Bounds {
+            least: self.least.clamp(other.least, other.greatest),
+            greatest: self.greatest.clamp(other.least, other.greatest),
+        }
+    }
+
     /// What both allow, if anything.
     pub fn shared_with(self, other: Bounds) -> Option<Bounds> {
         let (least, greatest) = (
@@ -171,6 +238,29 @@ impl Bounds {
             self.greatest.min(other.greatest),
         );
         (least <= greatest).then_some(Bounds { least, greatest })
+    }
+}
+
+impl Add for Bounds {
+    type Output = Bounds;
+
+    #[inline]
+    fn add(self, other: Bounds) -> Bounds {
+        Bounds {
+            least: self.least.saturating_add(other.least),
+            greatest: self.greatest.saturating_add(other.greatest),
+        }
+    }
+}
+
+impl Sub for Bounds {
+    type Output = Bounds;
+
+    fn sub(self, other: Bounds) -> Bounds {
+        Bounds {
+            least: self.least.saturating_sub(other.greatest),
+            greatest: self.greatest.saturating_sub(other.least),
+        }
     }
 }
 

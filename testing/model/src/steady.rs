@@ -2,10 +2,16 @@
 //!
 //! [`Agreement`] has running nodes count with the real [`Tally`] (rule: clocks-are-outvoted). A round takes no time, and
 //! any answers may be lost. [`Restart`] has a coordinator weigh the real [`Evidence`] once no node has the time
-//! (rule: time-is-carried). Left out are drift, delays and panels, which the node's own tests cover.
+//! (rule: time-is-carried). There, any ping or report may be an hour on its way. [`Handover`] has nodes learn the time from
+//! answers that any stall may hold up. Left out are drift and panels, which the node's own tests cover.
+
+mod handover;
+
+pub use handover::{Handover, NARROWS, WITHIN};
 
 use scatterback_protocol::steady::{
-    Anchor, Bounds, Calendar, ClockId, Clocks, Evidence, Tally, TimeRecord, Wait, Witness,
+    Anchor, Bounds, Calendar, ClockId, Clocks, Evidence, Sighting, Tally, TimeRecord, Vote, Wait,
+    Witness,
 };
 use scatterback_protocol::{LogId, Steady, Time};
 use stateright::{Model, Property};
@@ -37,6 +43,8 @@ pub struct Restart {
     pub wrong_crystals: usize,
     /// Most wall clocks may be fast even if no sound machine that has kept running is heard.
     pub may_be_blind: bool,
+    /// A machine or the coordinator may stall while a ping or a report is on its way.
+    pub has_stalls: bool,
     pub flaw: Option<Flaw>,
 }
 
@@ -60,6 +68,12 @@ pub enum Flaw {
     CountOnlyThoseUp,
     /// A step of the wall clocks from before the outage is taken for part of it.
     ForgetStep,
+    /// A report is taken for one that has just been sent.
+    ReportsTakeNoTime,
+    /// A node takes the middle of slow answers for the time.
+    TakeTheMiddle,
+    /// Nodes that have only bounds count like those that know better.
+    RoughVotesBlur,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -89,19 +103,20 @@ impl Agreement {
             least: i64::from(hours) * HOUR,
             greatest: i64::from(hours) * HOUR,
         };
+        let vote = |hours| Vote::within(point(hours), 0);
         let asked = (0..all.len()).filter(|&it| it != node && all[it].is_up);
         let heard = asked.clone().filter(|it| answered >> it & 1 == 1);
         let mut tally = Tally {
-            own: all[node].kept.map(|it| point(it).least),
+            own: all[node].kept.map(vote),
             heard: heard
                 .clone()
                 .filter_map(|it| all[it].kept)
-                .map(point)
+                .map(vote)
                 .collect(),
             timeless: heard.clone().filter(|&it| all[it].kept.is_none()).count(),
             silent: asked.count() - heard.count(),
         };
-        let times = (tally.heard.iter().map(|it| it.least)).chain(tally.own);
+        let times = (tally.heard.iter().chain(&tally.own)).map(|it| it.bounds.least);
         let extreme = |time: Option<i64>| time.map(|it| point((it / HOUR) as i8));
         let middle = match self.flaw {
             Some(Flaw::LatestWins) => extreme(times.max()),
@@ -118,7 +133,7 @@ impl Agreement {
             return all[node];
         };
         let is_settled = middle.width().is_zero();
-        let kept = tally.own.or(is_settled.then_some(middle.least));
+        let kept = (tally.own.map(|it| it.bounds.least)).or(is_settled.then_some(middle.least));
         Node {
             is_up: true,
             kept: kept.map(|it| (it.clamp(middle.least, middle.greatest) / HOUR) as i8),
@@ -208,6 +223,8 @@ pub struct Machine {
     /// None if it has rebooted.
     crystal: Option<i8>,
     wall: i8,
+    /// For how long the ping was on its way, and the report.
+    delays: [i8; 2],
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -226,22 +243,27 @@ impl Restart {
     fn found(&self, outage: &Outage, wait: Wait) -> Option<i64> {
         let back = outage.machines.iter().zip(0..).filter(|it| it.0.is_back);
         let witness = |(it, id): (&Machine, u64)| {
-            let own = (NOW + i64::from(it.crystal.unwrap_or(0))) * HOUR;
+            let [there, back] = it.delays.map(i64::from);
+            let own = (NOW - back + i64::from(it.crystal.unwrap_or(0))) * HOUR;
             let wall = if self.flaw == Some(Flaw::IgnoreWalls) {
                 0
             } else {
-                NOW + i64::from(it.wall)
+                NOW - back + i64::from(it.wall)
             };
-            Witness {
-                node: Some(LogId(id)),
-                clocks: Clocks {
-                    id: ClockId(id + 100 * u64::from(it.crystal.is_none())),
-                    own: own as u64,
-                    wall: wall * HOUR - own,
-                    kept: None,
-                },
-                heard_at: Time(0),
-            }
+            let sighting = Sighting {
+                clock: ClockId(999),
+                reading: ((NOW - back - there) * HOUR) as u64,
+                at: own as u64,
+            };
+            let clocks = Clocks {
+                id: ClockId(id + 100 * u64::from(it.crystal.is_none())),
+                own: own as u64,
+                wall: wall * HOUR - own,
+                sighting: Some(sighting).filter(|_| self.flaw != Some(Flaw::ReportsTakeNoTime)),
+                ..Clocks::default()
+            };
+            let now = Time((NOW * HOUR) as u64);
+            Witness::new(Some(LogId(id)), clocks, sighting.clock, now)
         };
         let witnesses = Vec::from_iter(back.map(witness));
         let at = Steady((STOPPED * HOUR) as u64);
@@ -254,6 +276,7 @@ impl Restart {
                 clock: ClockId(id),
                 offset: 0,
                 at,
+                slack: None,
             })),
         };
         let evidence = Evidence {
@@ -268,11 +291,14 @@ impl Restart {
             word_ms: None,
         };
         let founding = evidence.found()?;
-        let founder = witnesses
-            .iter()
-            .find(|it| it.node == Some(founding.founder))?;
+        let own = NOW
+            + i64::from(
+                outage.machines[founding.founder.0 as usize]
+                    .crystal
+                    .unwrap_or(0),
+            );
         // The wall clocks may have slewed it by seconds.
-        Some((founder.clocks.own as i64 + founding.offset + HOUR / 2) / HOUR - NOW)
+        Some((own * HOUR + founding.offset + HOUR / 2) / HOUR - NOW)
     }
 
     fn errors(&self, outage: &Outage) -> impl Iterator<Item = i64> {
@@ -308,7 +334,8 @@ impl Model for Restart {
             Machine {
                 is_back,
                 crystal,
-                wall
+                wall,
+                delays: [0, 0],
             };
             self.machines
         ];
@@ -334,6 +361,9 @@ impl Model for Restart {
                 },
             ));
             steps.extend([-1, 1, 2].map(|wall| (place, Machine { wall, ..it })));
+            if self.has_stalls {
+                steps.extend([[1, 0], [0, 1]].map(|delays| (place, Machine { delays, ..it })));
+            }
             if it.crystal == Some(0) {
                 steps.extend(
                     [None, Some(-1), Some(1)].map(|crystal| (place, Machine { crystal, ..it })),
@@ -366,7 +396,7 @@ impl Model for Restart {
                     && outage
                         .machines
                         .iter()
-                        .all(|it| it.crystal.is_none_or(|it| it == 0));
+                        .all(|it| it.crystal.is_none_or(|it| it == 0) && it.delays == [0, 0]);
                 !are_right || model.errors(outage).all(|it| it == 0)
             }),
             Property::always(BEGINS, |model: &Self, outage: &Outage| {

@@ -6,6 +6,7 @@ listed_enum! {
         DuplicateAnswered,
         ExpiredOnAccess,
         EraBegun,
+        SlowReportsAskedAgain,
         OutOfStepWithJuror,
         PatchAppended,
         PatchApplied,

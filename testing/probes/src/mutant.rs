@@ -90,6 +90,14 @@ listed_enum! {
         FirstClockDecides,
         /// After a restart of all nodes, the wall clocks say how long it took (rule: time-is-carried).
         ForgetAnchors,
+        /// The coordinator takes a report of a clock for one that has just been sent (rule: time-is-carried).
+        ReportsTakeNoTime,
+        /// It begins an era on the first reports, however slow they were (rule: time-is-carried).
+        FoundOnSlowReports,
+        /// A node takes the middle of slow answers for the time (rule: clocks-are-outvoted).
+        MiddleOfSlowAnswers,
+        /// A lifetime counts from the least that the time can be (rule: clocks-are-outvoted).
+        LifetimeFromLowerBound,
         /// The calendar follows most wall clocks when they step ahead (rule: only-dates-follow-wall-clocks).
         CalendarStepsAhead,
         /// A write gets its deadline before it is confirmed (rule: clocks-are-outvoted).

@@ -87,7 +87,10 @@ pub fn client(request: &mut Request) -> Outcome {
         }
         ("clock", [which]) if which.eq_ignore_ascii_case(b"steady") => {
             match request.host.steady_clock() {
-                Some(it) if request.host.knows_time() => reply.integer(it.at(request.clock.now).0),
+                Some(it) if request.host.knows_time() => {
+                    let now = request.clock.now;
+                    reply.integer(now.0.saturating_add_signed(it.bounds(now).least))
+                }
                 _ => reply.optional(None),
             }
         }

@@ -63,6 +63,7 @@ pub struct Setting {
     may_chunk: bool,
     level: FeatureLevel,
     calendar: Calendar,
+    latest_ms: u64,
     resp3: bool,
 }
 
@@ -113,6 +114,7 @@ impl Setting {
             may_chunk: call.keys.may_chunk,
             level: call.keys.level,
             calendar: call.keys.calendar,
+            latest_ms: call.keys.latest_ms,
             resp3: call.reply.resp3,
         }
     }
@@ -126,7 +128,7 @@ impl Brief {
         let mut keys = View::on_loan(self.loan, slot, self.final_above, wall_ms, seed, &arena);
         (keys.may_tie, keys.bytes_max) = (setting.may_tie, self.bytes_max);
         (keys.may_chunk, keys.level) = (setting.may_chunk, setting.level);
-        keys.calendar = setting.calendar;
+        (keys.calendar, keys.latest_ms) = (setting.calendar, setting.latest_ms);
         let mut reply = Reply::of_at_most(self.reply_bytes_max);
         reply.resp3 = setting.resp3;
         let (mut stats, mut named) = (Stats::default(), Named::default());

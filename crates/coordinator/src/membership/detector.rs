@@ -426,6 +426,7 @@ impl Detector {
                 heard_ms: None,
                 postmark: None,
                 pace_ppm: None,
+                clock: None,
             };
             turn.out.send(dead.profile.peer_addr, ping.clone());
             // Its requests to join may be lost on their link. This shows it another way.
@@ -580,6 +581,7 @@ impl Detector {
             heard_ms: None,
             postmark: None,
             pace_ppm: self.pace_ppm,
+            clock: Some(turn.clock()),
         };
         turn.out
             .send(state.map.members[&node].profile.peer_addr, ping);

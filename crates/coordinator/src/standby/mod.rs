@@ -505,6 +505,7 @@ fn ping(
         heard_ms: None,
         postmark: None,
         pace_ppm: None,
+        clock: None,
         can_tell_time: true,
         fence: fence.cloned().map(Box::new),
         can_record: false,
@@ -589,6 +590,7 @@ mod tests {
                         counter: 1,
                         heard_ms: None,
                         postmark: None,
+                        clock: None,
                     },
                     &mut driver.turn(),
                 );
@@ -660,6 +662,7 @@ mod tests {
                 counter: 1,
                 heard_ms: None,
                 postmark: None,
+                clock: None,
             };
             standby.handle(addr, leading, &mut driver.turn());
             driver.now = driver.now + waited;

@@ -3,18 +3,19 @@
 
 pub mod hearsay;
 
-use crate::Turn;
 use crate::membership::Detector;
 use crate::store::{Change, Store};
+use crate::{Ticks, Turn};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::clocks::{
     Certainty, TOLERANCE_MS, WORD_MS, agree, machine_count, speakers,
 };
 use scatterback_protocol::map::{ClusterMap, MapChange, Member};
 use scatterback_protocol::steady::{
-    ANCHORS_RENEWED, Anchor, Basis, ClockId, Clocks, Era, Evidence, Founding, TimeRecord, Wait,
-    Walls, Witness, founding, median,
+    ANCHORS_RENEWED, Anchor, Basis, Bounds, CLOSE, ClockId, Clocks, Era, Evidence, Founding,
+    TimeRecord, Wait, Walls, Witness, founding, nanos,
 };
+use scatterback_protocol::time::drift;
 use scatterback_protocol::{FeatureLevel, LogId, NodeId, Steady, Time, Timing};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -37,7 +38,12 @@ pub struct Timekeeper {
     vacancy: Option<Vacancy>,
     /// Since when only one node has had the time, while others wait for it.
     lone_since: Option<Time>,
+    /// Since when only slow reports have kept an era from beginning.
+    narrows_since: Option<Ticks>,
 }
+
+/// A machine that has the time, and where that lies by its clock.
+type Keeper = (Witness, Bounds);
 
 /// No node is known to have the time.
 struct Vacancy {
@@ -46,32 +52,18 @@ struct Vacancy {
     /// Only a node that has seen this version of the map can no longer learn the time from a dead one.
     map_version: u64,
     /// When a node last joined.
-    grew_at: Time,
+    grew_at: Ticks,
 }
 
 impl Timekeeper {
-    pub fn heard_node(&mut self, (id, log): (NodeId, LogId), clocks: Clocks, heard_at: Time) {
-        let node = Some(log);
-        (self.nodes).insert(
-            id,
-            Witness {
-                node,
-                clocks,
-                heard_at,
-            },
-        );
+    pub fn heard_node(&mut self, (id, log): (NodeId, LogId), clocks: Clocks, turn: &Turn) {
+        let witness = witness(Some(log), clocks, self.nodes.get(&id), turn);
+        self.nodes.insert(id, witness);
     }
 
-    pub fn heard_standby(&mut self, clocks: Clocks, heard_at: Time) {
-        let node = None;
-        (self.standbys).insert(
-            clocks.id,
-            Witness {
-                node,
-                clocks,
-                heard_at,
-            },
-        );
+    pub fn heard_standby(&mut self, clocks: Clocks, turn: &Turn) {
+        let witness = witness(None, clocks, self.standbys.get(&clocks.id), turn);
+        self.standbys.insert(clocks.id, witness);
     }
 
     pub fn accept(&mut self, wall_ms: u64, has_elapsed: bool, now: Time) {
@@ -93,59 +85,81 @@ impl Timekeeper {
         self.word.take_if(|it| now >= it.1);
         let heartbeat = turn.config.timing.heartbeat();
         self.standbys.retain(|_, it| now < it.heard_at + heartbeat);
-        if map.up().any(|it| self.keeper(it, map).is_some()) {
-            self.vacancy = None;
-            let by_word = self.found_by_word(map);
-            if let Some(founding) =
-                by_word.or_else(|| self.relieve_lone_keeper(store, detector, turn))
-            {
-                return self.begin_era(founding, store);
+        let is_kept = map.up().any(|it| self.keeper(it, map, now).is_some());
+        let founding = match map.era {
+            _ if is_kept => {
+                self.vacancy = None;
+                (self.found_by_word(map, now))
+                    .or_else(|| self.relieve_lone_keeper(store, detector, turn))
             }
-            if turn.is_due(Timing::retry) {
-                detector.set_pace(self.keep_calendar(store, turn));
-            }
-            if turn.is_due(Timing::heartbeat) {
-                self.keep_anchors(store, is_slow, turn);
-            }
-        } else if let Some(founding) = match map.era {
-            None => self.found_by_wall_time(map, detector),
+            None => self.found_by_wall_time(map, detector, now),
             Some(_) => self.found(store, detector, turn),
-        } {
-            self.begin_era(founding, store);
+        };
+        if let Some(founding) = self.once_close(founding, store, detector, turn) {
+            return self.begin_era(founding, store);
+        }
+        if is_kept && turn.is_due(Timing::retry) {
+            detector.set_pace(self.keep_calendar(store, turn));
+        }
+        if is_kept && turn.is_due(Timing::heartbeat) {
+            self.keep_anchors(store, is_slow, turn);
         }
     }
 
-    /// What the member has said in its present incarnation.
-    fn witness(&self, member: &Member) -> Option<&Witness> {
-        (self.nodes.get(&member.id)).filter(|it| it.node == Some(member.log))
+    /// What an era begins behind, every deadline comes late. So slow reports are asked for again. The longer that is in
+    /// vain, the wider bounds will do.
+    fn once_close(
+        &mut self,
+        founding: Option<Founding>,
+        store: &Store,
+        detector: &mut Detector,
+        turn: &mut Turn,
+    ) -> Option<Founding> {
+        let (since, state) = (self.narrows_since.take(), store.committed());
+        let waited = turn.since(since.unwrap_or(turn.ticks));
+        if founding?.slack <= CLOSE + drift(waited) || Mutant::FoundOnSlowReports.is_on() {
+            return founding;
+        }
+        Mark::SlowReportsAskedAgain.hit();
+        if waited.is_zero() || turn.is_due(Timing::retry) {
+            (state.map.up()).for_each(|it| detector.ping(it.id, state, turn));
+        }
+        self.narrows_since = since.or(Some(turn.ticks));
+        None
     }
 
-    /// The same, and its offset, if it has the time.
-    fn keeper(&self, member: &Member, map: &ClusterMap) -> Option<(&Witness, i64)> {
-        let witness = self.witness(member)?;
-        let (era, offset) = witness.clocks.kept?;
-        (era == map.era?.number).then_some((witness, offset))
+    /// What the member has said in its present incarnation.
+    fn witness(&self, member: &Member, now: Time) -> Option<Witness> {
+        let witness = (self.nodes.get(&member.id)).filter(|it| it.node == Some(member.log));
+        witness.map(|it| it.at(now))
+    }
+
+    fn keeper(&self, member: &Member, map: &ClusterMap, now: Time) -> Option<Keeper> {
+        let witness = self.witness(member, now)?;
+        Some((witness, witness.clocks.time_of(map.era?.number)?))
     }
 
     /// One for each machine.
-    fn keepers(&self, map: &ClusterMap) -> Vec<(&Witness, i64)> {
+    fn keepers(&self, map: &ClusterMap, now: Time) -> Vec<Keeper> {
         let speakers = speakers(map).into_iter();
-        speakers.filter_map(|it| self.keeper(it, map)).collect()
+        speakers
+            .filter_map(|it| self.keeper(it, map, now))
+            .collect()
     }
 
     /// An operator says that the steady time has stood still while the wall clocks went on.
-    fn found_by_word(&self, map: &ClusterMap) -> Option<Founding> {
+    fn found_by_word(&self, map: &ClusterMap, now: Time) -> Option<Founding> {
         let (word_ms, _) = self.word.filter(|_| self.has_elapsed)?;
-        let keepers = self.keepers(map);
-        let lead = walls(&keepers, map).vouched_for(Some(word_ms - own_offset(&keepers)? / MS))?;
-        let (witness, offset) = keepers
-            .iter()
-            .find(|(it, offset)| it.clocks.wall.saturating_sub(*offset) == lead)?;
+        let keepers = self.keepers(map, now);
+        let word_ms = word_ms - own_offset(&keepers)?.least / MS;
+        let lead = walls(&keepers, map).vouched_for(Some(word_ms))?;
+        let (witness, time) = keepers.iter().find(|it| wall_lead(it).least == lead)?;
         let step = lead.saturating_sub(map.calendar.lead_ms.saturating_mul(MS));
         (step / MS > TOLERANCE_MS as i64 && keepers.len() == speakers(map).len()).then_some(
             Founding {
                 founder: witness.node?,
-                offset: offset.saturating_add(step),
+                offset: time.greatest.saturating_add(step),
+                slack: Duration::ZERO,
                 basis: Basis::Estimated,
             },
         )
@@ -158,39 +172,39 @@ impl Timekeeper {
         detector: &mut Detector,
         turn: &mut Turn,
     ) -> Option<Founding> {
-        let (state, since) = (store.committed(), self.lone_since.take());
+        let (state, since, now) = (store.committed(), self.lone_since.take(), turn.now);
         let map = &state.map;
-        let mut keepers = map.up().filter_map(|it| self.keeper(it, map));
-        let (keeper, offset) = keepers.next().filter(|_| keepers.next().is_none())?;
+        let mut keepers = map.up().filter_map(|it| self.keeper(it, map, now));
+        let (keeper, time) = keepers.next().filter(|_| keepers.next().is_none())?;
         let has_era = |it: &&Member| {
             detector.health(it.id).map(|it| it.map_version) >= map.era.map(|it| it.number)
         };
         let others = map
             .up()
             .filter(has_era)
-            .filter_map(|it| Some((it.id, self.witness(it)?)));
+            .filter_map(|it| Some((it.id, self.witness(it, now)?)));
         let others = Vec::from_iter(others.filter(|(_, it)| it.node != keeper.node));
-        let heir = others.iter().map(|it| it.1).max_by_key(|it| it.heard_at)?;
-        let since = since.unwrap_or(turn.now);
-        if heir.heard_at >= since + turn.config.timing.heartbeat() / 2 {
-            return Some(Founding {
-                founder: heir.node?,
-                offset: heir.from_coordinator(keeper.for_coordinator(offset)),
-                basis: Basis::Carried,
-            });
+        others.first()?;
+        let since = *self.lone_since.insert(since.unwrap_or(now));
+        let heirs = (others.iter().map(|it| it.1))
+            .filter(|it| it.heard_at >= since + turn.config.timing.heartbeat() / 2);
+        if let Some(heir) = heirs.min_by_key(|it| it.lead.width()) {
+            let founding = heir.found(time + keeper.lead, Basis::Carried)?;
+            // No asking narrows the keeper's own bounds.
+            let slack = founding.slack.saturating_sub(time.width());
+            return Some(Founding { slack, ..founding });
         }
         if turn.is_due(Timing::silence) {
             (others.iter()).for_each(|it| detector.ping(it.0, state, turn));
         }
-        self.lone_since = Some(since);
         None
     }
 
     /// Returns the pace.
     fn keep_calendar(&self, store: &mut Store, turn: &Turn) -> i16 {
         let map = &store.draft().map;
-        let keepers = self.keepers(map);
-        let Some(own) = own_offset(&keepers) else {
+        let keepers = self.keepers(map, turn.now);
+        let Some(own) = own_offset(&keepers).map(|it| it.least) else {
             return 0;
         };
         let mut word_ms = (self.word.filter(|_| !self.has_elapsed)).map(|it| it.0 - own / MS);
@@ -216,19 +230,23 @@ impl Timekeeper {
 
     fn keep_anchors(&self, store: &mut Store, is_slow: bool, turn: &Turn) {
         let (map, old) = (&store.draft().map, &store.draft().time);
-        let keepers = self.keepers(map);
+        let keepers = self.keepers(map, turn.now);
         let Some(own) = own_offset(&keepers) else {
             return;
         };
-        let at = Steady(turn.now.0.saturating_add_signed(own));
+        let at = Steady(turn.now.0.saturating_add_signed(own.least));
         let nodes = keepers.iter().step_by(keepers.len().div_ceil(ANCHORED_MAX));
-        let nodes = nodes.map(|&(witness, offset)| anchor(witness, offset));
+        let nodes = nodes.map(|(witness, time)| anchor(witness, *time));
         let coordinators = self.coordinators(turn);
-        let coordinators = coordinators.map(|it| anchor(&it, it.from_coordinator(own)));
+        let coordinators = coordinators.map(|it| anchor(&it, own - it.lead));
         let mut anchors = Vec::from_iter(nodes.chain(coordinators));
         let is_stored = |new: &Anchor| {
             let same = old.anchors.iter().find(|it| it.clock == new.clock);
-            same.is_some_and(|it| it.offset.abs_diff(new.offset) <= ANCHOR_ERROR_MAX)
+            let [slack, close] = [new.slack.unwrap_or(0), nanos(CLOSE) as u64];
+            same.is_some_and(|it| {
+                it.offset.abs_diff(new.offset) <= ANCHOR_ERROR_MAX.saturating_add(slack)
+                    && it.slack.unwrap_or(0) <= slack.saturating_mul(2).saturating_add(close)
+            })
         };
         let wall_lead_ms = walls(&keepers, map).median().unwrap_or(0) / MS;
         // Each write to a slow store can cost this coordinator its place. The anchors' error stays bounded meanwhile.
@@ -250,23 +268,27 @@ impl Timekeeper {
     }
 
     fn coordinators(&self, turn: &Turn) -> impl Iterator<Item = Witness> {
-        let own = Witness {
-            node: None,
-            clocks: turn.config.clocks(turn.now),
-            heard_at: turn.now,
-        };
-        self.standbys.values().copied().chain([own])
+        let own = witness(None, turn.config.clocks(turn.now), None, turn);
+        let standbys = self.standbys.values().map(|it| it.at(turn.now));
+        standbys.filter(|it| is_timely(it, turn)).chain([own])
     }
 
     /// A cluster that has risen from feature level 8 goes on from the time by which its keys have expired so far.
-    fn found_by_wall_time(&self, map: &ClusterMap, detector: &Detector) -> Option<Founding> {
+    fn found_by_wall_time(
+        &self,
+        map: &ClusterMap,
+        detector: &Detector,
+        now: Time,
+    ) -> Option<Founding> {
         let speakers = speakers(map);
         let times = Vec::from_iter(speakers.iter().filter_map(|member| {
-            let (witness, health) = self.witness(member).zip(detector.health(member.id))?;
+            let (witness, health) = self.witness(member, now).zip(detector.health(member.id))?;
             let offset =
                 (witness.clocks.wall).saturating_sub(health.clock_ahead_ms.saturating_mul(MS));
-            (health.certainty == Some(Certainty::Sure)).then_some((witness, offset))
+            (health.certainty == Some(Certainty::Sure))
+                .then_some((witness, witness.for_coordinator(offset)))
         }));
+        let times = Vec::from_iter(times.iter().map(|(witness, time)| (witness, *time)));
         (times.len() * 2 > speakers.len()).then(|| founding(times, &[], Basis::Estimated))?
     }
 
@@ -284,22 +306,24 @@ impl Timekeeper {
             era: map.era,
             logs: logs.clone(),
             map_version: map.version,
-            grew_at: now,
+            grew_at: turn.ticks,
         });
         if !vacancy.logs.is_subset(&logs) {
             vacancy.map_version = map.version;
         }
         if !logs.is_subset(&vacancy.logs) {
-            vacancy.grew_at = now;
+            vacancy.grew_at = turn.ticks;
         }
         vacancy.logs = logs;
-        let (map_version, waited) = (vacancy.map_version, now - vacancy.grew_at);
+        let (map_version, waited) = (vacancy.map_version, turn.since(vacancy.grew_at));
+        let timely = |it: &Member| self.witness(it, now).filter(|it| is_timely(it, turn));
         let has_spoken = |it: &&Member| {
             let is_recent =
                 |it: scatterback_protocol::health::Health| it.map_version >= map_version;
-            self.witness(it).is_some() && detector.health(it.id).is_some_and(is_recent)
+            timely(it).is_some() && detector.health(it.id).is_some_and(is_recent)
         };
         let unheard = Vec::from_iter(map.up().filter(|it| !has_spoken(it)).map(|it| it.id));
+        let mut witnesses = Vec::from_iter(speakers(map).into_iter().filter_map(timely));
         if waited.is_zero() || turn.is_due(Timing::retry) {
             (unheard.iter()).for_each(|&node| detector.ping(node, state, turn));
         }
@@ -307,21 +331,12 @@ impl Timekeeper {
         if !unheard.is_empty() && waited < timing.heartbeat() * 4 {
             return None;
         }
-        let nodes = speakers(map).into_iter().filter_map(|it| self.witness(it));
-        let mut witnesses = Vec::from_iter(nodes.copied());
-        if map.era?.number == 0 {
-            let times = witnesses.iter().map(|it| (it, it.clocks.wall));
-            let leads = times.clone().map(|(it, wall)| it.for_coordinator(wall));
-            let majority = Walls::new(leads.collect(), machine_count(map)).majority();
-            let basis = majority.map_or(Basis::Unknown, |_| Basis::Estimated);
-            return founding(times.collect(), &[], basis);
-        }
         witnesses.extend(self.coordinators(turn));
         let forgotten = TimeRecord {
             anchors: Vec::new(),
             ..record.clone()
         };
-        Evidence {
+        let evidence = Evidence {
             record: if Mutant::ForgetAnchors.is_on() {
                 &forgotten
             } else {
@@ -336,24 +351,35 @@ impl Timekeeper {
                 _ => Wait::Brief,
             },
             word_ms: self.word.map(|it| it.0),
+        };
+        match map.era?.number {
+            0 => evidence.found_first(),
+            _ => evidence.found(),
         }
-        .found()
     }
 
     fn begin_era(&mut self, founding: Founding, store: &mut Store) {
         let Founding {
             founder,
             offset,
+            slack,
             basis,
         } = founding;
-        tracing::info!(%founder, ?basis, "beginning a new era of the steady time");
+        tracing::info!(%founder, ?basis, ?slack, "beginning a new era of the steady time");
         Mark::EraBegun.hit();
         self.lone_since = None;
         let witness = self.nodes.values().find(|it| it.node == Some(founder));
-        let anchor = anchor(witness.expect("the founder was heard"), offset);
+        let anchor = anchor(
+            witness.expect("the founder was heard"),
+            Bounds::point(offset),
+        );
         let (state, mut record) = (store.draft(), store.draft().time.clone());
         record.at = anchor.at;
         (record.anchors).retain(|it| basis == Basis::Carried && it.clock != anchor.clock);
+        // They must not put the next era ahead of this one, and are renewed as soon as their machines have the time.
+        for it in &mut record.anchors {
+            (it.offset, it.slack) = (it.offset.saturating_sub(nanos(slack)), Some(u64::MAX));
+        }
         record.anchors.insert(0, anchor);
         let (number, calendar) = (state.counter + 1, state.map.calendar);
         if state.map.clock_step_ms.is_some() {
@@ -371,26 +397,40 @@ impl Timekeeper {
     }
 }
 
-/// How far the steady time is ahead of this process's clock, or a little less.
-fn own_offset(keepers: &[(&Witness, i64)]) -> Option<i64> {
-    median(
-        keepers
-            .iter()
-            .map(|(it, offset)| it.for_coordinator(*offset)),
-    )
+/// For a report that has just come.
+fn witness(node: Option<LogId>, clocks: Clocks, earlier: Option<&Witness>, turn: &Turn) -> Witness {
+    let mut witness = Witness::new(node, clocks, turn.clock().0, turn.now);
+    if Mutant::ReportsTakeNoTime.is_on() {
+        witness.lead.greatest = witness.lead.least;
+    } else if let Some(&earlier) = earlier {
+        witness.narrow_by(earlier);
+    }
+    witness
 }
 
-fn walls(keepers: &[(&Witness, i64)], map: &ClusterMap) -> Walls {
-    let leads = keepers
-        .iter()
-        .map(|(it, offset)| it.clocks.wall.saturating_sub(*offset));
-    Walls::new(leads.collect(), machine_count(map))
+/// A report that may be older says too little to count as one.
+fn is_timely(witness: &Witness, turn: &Turn) -> bool {
+    witness.lead.width() < turn.config.timing.heartbeat() || Mutant::FoundOnSlowReports.is_on()
 }
 
-fn anchor(witness: &Witness, offset: i64) -> Anchor {
+/// How far the steady time is ahead of this process's clock.
+fn own_offset(keepers: &[Keeper]) -> Option<Bounds> {
+    Bounds::median(keepers.iter().map(|(it, time)| *time + it.lead))
+}
+
+fn wall_lead((witness, time): &Keeper) -> Bounds {
+    Bounds::point(witness.clocks.wall) - *time
+}
+
+fn walls(keepers: &[Keeper], map: &ClusterMap) -> Walls {
+    Walls::new(keepers.iter().map(wall_lead), machine_count(map))
+}
+
+fn anchor(witness: &Witness, time: Bounds) -> Anchor {
     Anchor {
         clock: witness.clocks.id,
-        offset,
-        at: Steady(witness.clocks.own.saturating_add_signed(offset)),
+        offset: time.least,
+        at: Steady(witness.clocks.own.saturating_add_signed(time.least)),
+        slack: Some(nanos(time.width()) as u64),
     }
 }

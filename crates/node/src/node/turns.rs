@@ -15,6 +15,12 @@ impl Node {
         (self.master.as_ref()).is_some_and(|it| it.slots_restoring() > 0)
     }
 
+    /// When it last read the time, and its two bounds then, in milliseconds. None unless it could serve by them.
+    pub fn steady_times(&self) -> Option<(Time, [u64; 2])> {
+        let master = self.master.as_ref()?;
+        (self.expiry.steady_times()).filter(|it| master.has_lease(it.0))
+    }
+
     /// To jobs and side ports. Whatever next uses the log or the port takes it back.
     fn lend(&mut self) {
         if let Some(master) = &mut self.master {

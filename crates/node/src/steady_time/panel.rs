@@ -1,10 +1,9 @@
 //! Whom a node asks for the steady time, and when. A round has eleven questions, however large the cluster is.
 
-use super::PRECISE;
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::{ClusterMap, Member};
 use scatterback_protocol::message::ToNode;
-use scatterback_protocol::steady::{Answer, Bounds, Question, Tally, wander};
+use scatterback_protocol::steady::{Answer, Bounds, CLOSE, Question, Tally, Vote, wander};
 use scatterback_protocol::{Addr, LogId, Time, Timing};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -39,6 +38,10 @@ pub struct Panel {
     seconds_left: usize,
     seconds_asked: usize,
     awaited: Option<LogId>,
+    /// The node has been in doubt in this round, or has had only bounds. It then asks slow seats again until the round ends.
+    is_eager: bool,
+    /// The one that it has asked last, until that answers.
+    pursued: Option<LogId>,
     has_news: bool,
 }
 
@@ -53,7 +56,7 @@ enum Said {
     Nothing,
     NoTime,
     /// And when.
-    Time(Bounds, Time),
+    Time(Vote, Time),
 }
 
 impl Panel {
@@ -71,6 +74,8 @@ impl Panel {
             seconds_left: 0,
             seconds_asked: 0,
             awaited: None,
+            is_eager: false,
+            pursued: None,
             has_news: false,
         }
     }
@@ -130,13 +135,16 @@ impl Panel {
         {
             self.has_news = true;
             self.awaited.take_if(|it| *it == answer.log);
+            self.pursued.take_if(|it| *it == answer.log);
             let Some(time) = answer.time else {
                 return seat.said = Said::NoTime;
             };
-            let new = Bounds::new(asked_at, time, now);
-            let bounds = seat.bounds(now).and_then(|it| it.shared_with(new));
-            let bounds = bounds.unwrap_or(new);
-            (seat.said, seat.is_due) = (Said::Time(bounds, now), bounds.width() > PRECISE);
+            let slack = answer.slack.unwrap_or_default().with(0);
+            let new = Bounds::new(asked_at, time, now) + slack;
+            let shared = seat.vote(now).and_then(|it| it.bounds.shared_with(new));
+            let (bounds, is_rough) = (shared.unwrap_or(new), answer.slack.is_some());
+            seat.said = Said::Time(Vote { bounds, is_rough }, now);
+            seat.is_due = bounds.width() > CLOSE.saturating_add(slack.width());
         }
     }
 
@@ -146,15 +154,15 @@ impl Panel {
         Tally {
             own: None,
             heard: (self.seats.values())
-                .filter_map(|it| it.bounds(now))
+                .filter_map(|it| it.vote(now))
                 .collect(),
             timeless: count(|it| matches!(it, Said::NoTime)),
             silent: count(|it| matches!(it, Said::Nothing)),
         }
     }
 
-    /// A node in doubt goes on asking those that have given no close answer, and one without a time asks the era's
-    /// `founder` too. Returns when to be called again.
+    /// A node in doubt goes on asking those that have given no close answer, and one that lacks the time or has it only
+    /// roughly asks the era's `founder` too. Returns when to be called again.
     pub fn ask(
         &mut self,
         question: Question,
@@ -171,16 +179,17 @@ impl Panel {
             let own = question.time.map(|it| it.offset_from(now));
             let heard = self.tally(now).heard;
             let is_bad = heard.len() * 2 < self.seats.len()
-                || own.is_some_and(|own| heard.iter().any(|it| !it.contains(own)));
+                || own.is_some_and(|own| heard.iter().any(|it| !it.bounds.contains(own)));
             self.bad_rounds = if is_bad { self.bad_rounds + 1 } else { 0 };
             if self.bad_rounds >= BAD_ROUNDS_MAX || is_bad && is_in_doubt {
                 (self.salt, self.bad_rounds, self.drawn_for) = (self.salt + 1, 0, None);
             }
         }
         let is_new = is_over || self.round_began.is_none();
+        self.is_eager = self.is_eager && !is_new || is_in_doubt || founder.is_some();
         if is_new {
             (self.round_began, self.retry_at) = (Some(now), now + self.timing.retry());
-            (self.seconds_left, self.awaited) = (SECOND_QUESTIONS, None);
+            (self.seconds_left, self.awaited, self.pursued) = (SECOND_QUESTIONS, None, None);
             for seat in self.seats.values_mut() {
                 (seat.said, seat.is_due) = (Said::Nothing, true);
             }
@@ -202,7 +211,7 @@ impl Panel {
             (self.retry_at, self.has_news) = (now + self.timing.retry(), true);
         }
         for seat in self.seats.values_mut() {
-            if std::mem::take(&mut seat.is_due) || is_retry && seat.bounds(now).is_none() {
+            if std::mem::take(&mut seat.is_due) || is_retry && seat.vote(now).is_none() {
                 out.send(seat.addr, ToNode::AskSteadyTime(question));
             }
         }
@@ -214,6 +223,15 @@ impl Panel {
     }
 
     fn ask_again(&mut self, question: Question, out: &mut Outbox) {
+        // One at a time, so that the asking slows down with the answers.
+        if self.is_eager
+            && self.pursued.is_none()
+            && let slow = self.seats.iter_mut().filter(|it| it.1.is_due)
+            && let Some((&log, seat)) = slow.min_by_key(|it| it.1.heard_at())
+        {
+            (self.pursued, seat.is_due) = (Some(log), false);
+            out.send(seat.addr, ToNode::AskSteadyTime(question));
+        }
         if self.seconds_left > 0
             && self.awaited.is_none()
             && !self
@@ -274,9 +292,19 @@ impl Panel {
 }
 
 impl Seat {
-    fn bounds(&self, now: Time) -> Option<Bounds> {
+    fn heard_at(&self) -> Option<Time> {
         match self.said {
-            Said::Time(bounds, at) => Some(bounds.widened(wander(now - at))),
+            Said::Time(_, at) => Some(at),
+            Said::Nothing | Said::NoTime => None,
+        }
+    }
+
+    fn vote(&self, now: Time) -> Option<Vote> {
+        match self.said {
+            Said::Time(vote, at) => Some(Vote {
+                bounds: vote.bounds.widened(wander(now - at)),
+                ..vote
+            }),
             Said::Nothing | Said::NoTime => None,
         }
     }

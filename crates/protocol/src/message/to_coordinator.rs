@@ -158,6 +158,8 @@ pub enum ToCoordinator {
         heard_ms: Option<u64>,
         #[n(6)]
         postmark: Option<Box<Postmark>>,
+        #[n(7)]
+        clock: Option<(steady::ClockId, u64)>,
     },
     #[n(14)]
     Admin(#[n(0)] AdminRequest),

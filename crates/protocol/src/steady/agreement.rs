@@ -1,6 +1,6 @@
 //! How nodes keep one steady time (rule: clocks-are-outvoted). No wall clock and no coordinator has a part in it.
 
-use super::{Bounds, Steady, nanos};
+use super::{Bounds, CLOSE, STEP_MIN, Steady, nanos};
 use crate::LogId;
 use minicbor::{Decode, Encode};
 use std::time::Duration;
@@ -14,7 +14,7 @@ pub struct Question {
     /// By the asker's own clock.
     #[n(1)]
     pub asked_at: u64,
-    /// The asker's time. It shows a node that it has been paused unawares.
+    /// The least that the asker's time can be. It shows a node that it has been paused unawares.
     #[n(2)]
     pub time: Option<Steady>,
 }
@@ -31,55 +31,102 @@ pub struct Answer {
     /// None if the node has yet to learn it.
     #[n(3)]
     pub time: Option<Steady>,
+    /// If that is only a guess, the time lies so far to each side of it.
+    #[n(4)]
+    pub slack: Option<Bounds>,
+}
+
+/// What one machine says of the offset.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Vote {
+    pub bounds: Bounds,
+    /// The machine itself has only bounds, since it has the time from slow answers. The delay of its own does not count.
+    pub is_rough: bool,
 }
 
 /// What the machines that a node has asked have said, as offsets from its own clock.
 #[derive(Clone, Debug, Default)]
 pub struct Tally {
     /// The asker's own, if it has a time.
-    pub own: Option<i64>,
-    pub heard: Vec<Bounds>,
+    pub own: Option<Vote>,
+    pub heard: Vec<Vote>,
     /// How many have answered that they have no time.
     pub timeless: usize,
     pub silent: usize,
+}
+
+impl Vote {
+    /// That of a node which has learnt that the offset is within these. Only close bounds may stand for one offset.
+    pub fn within(bounds: Bounds, guess: i64) -> Vote {
+        let is_rough = bounds.width() > CLOSE;
+        let bounds = match is_rough {
+            true => bounds,
+            false => Bounds::point(guess).clamped_to(bounds),
+        };
+        Vote { bounds, is_rough }
+    }
+
+    /// Whether the clock has stood still or leapt, if the time is within `middle`.
+    pub fn is_refuted_by(self, middle: Bounds) -> bool {
+        self.bounds.widened(STEP_MIN).shared_with(middle).is_none()
+    }
+
+    /// The node's next vote. One that is refuted says nothing of where in `middle` the time is.
+    pub fn after(self, middle: Bounds, guess: i64) -> Vote {
+        match self.is_refuted_by(middle) {
+            true => Vote::within(middle, guess),
+            false if self.is_rough => Vote::within(self.bounds.clamped_to(middle), guess),
+            false => Vote::within(Bounds::point(guess).clamped_to(middle), guess),
+        }
+    }
 }
 
 impl Tally {
     /// Where the middle clock is, whatever the silent ones would say. So neither a late answer nor a lost one can move
     /// a node that is right.
     pub fn middle(&self) -> Option<Bounds> {
-        let unknown = std::iter::repeat_n(Bounds::ANY, self.silent);
-        middle_of(self.votes().chain(unknown).collect())
+        self.middle_with(self.silent)
     }
 
     /// The same once the silent are given up. Two clocks then settle nothing unless they are within `tolerance`, nor does
     /// one unless most machines lack the time.
     pub fn middle_of_the_heard(&self, tolerance: Duration) -> Option<Bounds> {
-        let votes = Vec::from_iter(self.votes());
+        let votes = Vec::from_iter(self.votes().map(|it| it.bounds));
         let is_disputed = matches!(votes[..], [one, other]
             if one.widened(tolerance).shared_with(other).is_none());
         let are_enough = match votes.len() {
             1 => self.timeless >= self.silent,
             _ => self.heard.len() + self.timeless >= 2 && !is_disputed,
         };
-        middle_of(votes).filter(|_| are_enough || self.silent == 0)
+        self.middle_with(0)
+            .filter(|_| are_enough || self.silent == 0)
+    }
+
+    /// Rough votes can overrule the others, but do not blur them. Or else most nodes could never narrow their bounds by
+    /// the few that know better.
+    fn middle_with(&self, silent: usize) -> Option<Bounds> {
+        let unknown = std::iter::repeat_n(Bounds::ANY, silent);
+        let middle = |counts: fn(&Vote) -> bool| {
+            let votes = self.votes().filter(counts).map(|it| it.bounds);
+            middle_of(votes.chain(unknown.clone()).collect())
+        };
+        let all = middle(|_| true)?;
+        let narrowed = middle(|it| !it.is_rough).and_then(|it| it.shared_with(all));
+        narrowed.or(Some(all))
     }
 
     /// The best guess at the middle clock, which assumes that a quick answer took as long each way.
     pub fn guess(&self) -> Option<i64> {
-        let quickest = self.heard.iter().map(|it| it.width()).min()?;
+        let quickest = self.heard.iter().map(|it| it.bounds.width()).min()?;
         let is_quick = |it: &Bounds| it.width() <= quickest.saturating_mul(2);
-        let mut all = Vec::from_iter(self.votes().filter(is_quick).map(Bounds::middle));
+        let quick = self.votes().map(|it| it.bounds).filter(is_quick);
+        let mut all = Vec::from_iter(quick.map(Bounds::middle));
         all.sort_unstable();
         Some(all[(all.len() - 1) / 2].midpoint(all[all.len() / 2]))
     }
 
-    fn votes(&self) -> impl Iterator<Item = Bounds> {
-        let own = self.own.map(|it| Bounds {
-            least: it,
-            greatest: it,
-        });
-        self.heard.iter().copied().chain(own)
+    fn votes(&self) -> impl Iterator<Item = Vote> {
+        self.heard.iter().copied().chain(self.own)
     }
 }
 

@@ -1,6 +1,6 @@
 //! Dates, which only commands that name or show one need (rule: only-dates-follow-wall-clocks).
 
-use super::Steady;
+use super::{Bounds, Steady};
 use crate::clocks::{TOLERANCE_MS, WORD_MS, is_most};
 use minicbor::{Decode, Encode};
 use std::time::Duration;
@@ -45,8 +45,9 @@ pub struct Calendar {
 
 /// How far some machines' wall clocks are ahead of the steady time, in nanoseconds.
 pub struct Walls {
-    /// In order.
+    /// The least that they can be, and the most. Both are in order.
     leads: Vec<i64>,
+    greatest: Vec<i64>,
     machines: usize,
 }
 
@@ -148,20 +149,35 @@ impl Calendar {
         self
     }
 
-    /// By how many millionths the steady time is to run fast, so that dates stay with the wall clocks.
+    /// By how many millionths the steady time is to run fast, so that dates stay with the wall clocks. It takes most
+    /// of all machines to say that it is slow, or fast.
     pub fn pace_ppm(self, walls: &Walls) -> i16 {
         let lead = self.lead_ms.saturating_mul(MS);
-        let error = walls.median().filter(|&it| agree(it, lead));
-        let ppm = error.map_or(0, |it| (it - lead) / PACE_HORIZON_MS);
+        let nearest = (walls.span_of_majority()).map(|[least, most]| lead.clamp(least, most));
+        let nearest = nearest.filter(|&it| agree(it, lead));
+        let ppm = nearest.map_or(0, |it| (it - lead) / PACE_HORIZON_MS);
         ppm.clamp(-PACE_MAX_PPM, PACE_MAX_PPM) as i16
     }
 }
 
 impl Walls {
     /// One lead for each machine that has been heard, of so many that have a vote.
-    pub fn new(mut leads: Vec<i64>, machines: usize) -> Walls {
+    pub fn new(all: impl IntoIterator<Item = Bounds>, machines: usize) -> Walls {
+        let ends = all.into_iter().map(|it| (it.least, it.greatest));
+        let (mut leads, mut greatest): (Vec<_>, Vec<_>) = ends.unzip();
         leads.sort_unstable();
-        Walls { leads, machines }
+        greatest.sort_unstable();
+        Walls {
+            leads,
+            greatest,
+            machines,
+        }
+    }
+
+    /// The methods below pick a clock by its rank, and give the least that it can be. This adds the most.
+    pub fn bounds_of(&self, least: i64) -> Bounds {
+        let greatest = self.greatest[self.leads.partition_point(|&it| it < least)];
+        Bounds { least, greatest }
     }
 
     /// Of two in the middle this is the earlier.
@@ -198,7 +214,7 @@ impl Walls {
     fn span_of_majority(&self) -> Option<[i64; 2]> {
         self.majority()?;
         let most = self.machines / 2 + 1;
-        Some([self.leads[self.leads.len() - most], self.leads[most - 1]])
+        Some([self.leads[self.leads.len() - most], self.greatest[most - 1]])
     }
 
     fn agreeing(&self, with: i64) -> usize {
@@ -217,7 +233,7 @@ mod tests {
     const HOUR_MS: i64 = 3_600_000;
 
     fn walls(leads_ms: &[i64]) -> Walls {
-        Walls::new(leads_ms.iter().map(|it| it * MS).collect(), 5)
+        Walls::new(leads_ms.iter().map(|it| Bounds::point(it * MS)), 5)
     }
 
     /// The lead after each step of all clocks, which come so many hours after the start.
@@ -293,10 +309,21 @@ mod tests {
 
     #[test]
     fn a_minority_moves_no_date_even_if_it_is_most_of_those_that_are_up() {
-        for leads_ms in [&[-HOUR_MS, -HOUR_MS, 0][..], &[-1500, -1500, 0]] {
-            let calendar = Calendar::default().follow(&walls(leads_ms), None, Steady(0));
+        for wrong_ms in [-HOUR_MS, -1500, 1500, 1] {
+            let walls = walls(&[wrong_ms, wrong_ms, 0]);
+            let calendar = Calendar::default().follow(&walls, None, Steady(0));
             assert_eq!(calendar, Calendar::default());
+            assert_eq!(calendar.pace_ppm(&walls), 0);
         }
+    }
+
+    #[test]
+    fn nodes_that_have_the_time_only_roughly_move_no_date() {
+        let (least, greatest) = (-500 * MS, MS);
+        let walls = Walls::new([Bounds { least, greatest }; 5], 5);
+        let calendar = Calendar::default().follow(&walls, None, Steady(0));
+        assert_eq!(calendar, Calendar::default());
+        assert_eq!(calendar.pace_ppm(&walls), 0);
     }
 
     #[test]

@@ -4,7 +4,7 @@
 //! clock relates to the steady time. When no node has the time, the coordinator begins a new [`Era`] from those.
 
 use super::calendar::{Calendar, PACE_MAX_PPM, Walls};
-use super::{Steady, nanos};
+use super::{Bounds, Steady, nanos, wander};
 use crate::checksum::checksum;
 use crate::clocks::agree;
 use crate::{COPIES, LogId, Time};
@@ -48,17 +48,38 @@ pub struct Clocks {
     /// An era's number, and its steady time.
     #[n(3)]
     pub kept: Option<(u64, i64)>,
+    /// If that is only a guess, the time lies so far to each side of it.
+    #[n(4)]
+    pub slack: Option<Bounds>,
+    /// Release 0.6.0 does not say.
+    #[n(5)]
+    pub sighting: Option<Sighting>,
+}
+
+/// The last reading of the active coordinator's clock that a process has got. It limits how old that process's report is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Sighting {
+    #[n(0)]
+    pub clock: ClockId,
+    #[n(1)]
+    pub reading: u64,
+    /// When it came, by the process's own clock.
+    #[n(2)]
+    pub at: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Anchor {
     #[n(0)]
     pub clock: ClockId,
-    /// The steady time was so far ahead of that clock.
+    /// The steady time was at least so far ahead of that clock.
     #[n(1)]
     pub offset: i64,
     #[n(2)]
     pub at: Steady,
+    /// And at most so much further.
+    #[n(3)]
+    pub slack: Option<u64>,
 }
 
 /// What the store keeps of the steady time.
@@ -81,6 +102,8 @@ pub struct Witness {
     pub node: Option<LogId>,
     pub clocks: Clocks,
     pub heard_at: Time,
+    /// How far its own clock is ahead of the coordinator's.
+    pub lead: Bounds,
 }
 
 /// What a coordinator knows when no node has the time.
@@ -106,11 +129,14 @@ pub enum Wait {
     Over,
 }
 
-/// A time for a new era, as an offset from one node's clock.
+/// A time for a new era, as an offset from one node's clock. It is the least that the time can be, so that no delay of a
+/// report shortens a lifetime.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Founding {
     pub founder: LogId,
     pub offset: i64,
+    /// Delays may have left it so far behind.
+    pub slack: Duration,
     pub basis: Basis,
 }
 
@@ -131,26 +157,90 @@ impl ClockId {
     }
 }
 
+impl Clocks {
+    /// Where its steady time lies, if it has that of this era.
+    pub fn time_of(&self, era: u64) -> Option<Bounds> {
+        let (_, offset) = self.kept.filter(|it| it.0 == era)?;
+        Some(self.slack.unwrap_or_default().shifted(offset))
+    }
+}
+
+impl Sighting {
+    pub fn new((clock, reading): (ClockId, u64), now: Time) -> Sighting {
+        Sighting {
+            clock,
+            reading,
+            at: now.0,
+        }
+    }
+}
+
 impl Witness {
-    /// Turns an offset from its clock into one from the coordinator's. A delay of the report makes it too early.
-    pub fn for_coordinator(&self, offset: i64) -> i64 {
-        offset.saturating_add(self.lead())
+    /// For a report that the coordinator with this clock has just got.
+    pub fn new(node: Option<LogId>, clocks: Clocks, coordinator: ClockId, now: Time) -> Witness {
+        let least = Steady(clocks.own).offset_from(now);
+        let greatest = match clocks.sighting {
+            Some(it) if it.clock == coordinator => (Steady(it.at).offset_from(Time(it.reading)))
+                .saturating_add(nanos(wander(Time(clocks.own) - Time(it.at)))),
+            Some(_) => i64::MAX,
+            None => least,
+        };
+        Witness {
+            node,
+            clocks,
+            heard_at: now,
+            lead: Bounds::point(least).with(greatest.max(least)),
+        }
     }
 
-    pub fn from_coordinator(&self, offset: i64) -> i64 {
-        offset.saturating_sub(self.lead())
+    /// A slow report leaves what a quicker one has shown in force, unless it contradicts that.
+    pub fn narrow_by(&mut self, earlier: Witness) {
+        let shared = earlier.at(self.heard_at).lead.shared_with(self.lead);
+        if (earlier.node, earlier.clocks.id) == (self.node, self.clocks.id) {
+            self.lead = shared.unwrap_or(self.lead);
+        }
     }
 
-    fn lead(&self) -> i64 {
-        Steady(self.clocks.own).offset_from(self.heard_at)
+    /// What is left of that knowledge later.
+    pub fn at(mut self, now: Time) -> Witness {
+        self.lead = self.lead.widened(wander(now - self.heard_at));
+        self
+    }
+
+    /// Turns an offset from its clock into one from the coordinator's.
+    pub fn for_coordinator(&self, offset: i64) -> Bounds {
+        self.lead.shifted(offset)
+    }
+
+    /// Makes its node the founder, with an offset from the coordinator's clock.
+    pub fn found(&self, time: Bounds, basis: Basis) -> Option<Founding> {
+        let time = time - self.lead;
+        Some(Founding {
+            founder: self.node?,
+            offset: time.least,
+            slack: time.width(),
+            basis,
+        })
     }
 }
 
 impl Evidence<'_> {
+    /// For a new cluster, whose time begins with the wall clocks'. None if more must be awaited.
+    pub fn found_first(&self) -> Option<Founding> {
+        let (nodes, walls) = self.nodes_and_walls();
+        let (wall, basis) = match walls.reached_by_majority() {
+            Some(wall) => (wall, Basis::Estimated),
+            // The few that a fault has left may have the wrong clocks.
+            None if !self.is_over(&nodes) => return None,
+            None => (walls.median()?, Basis::Unknown),
+        };
+        with_wall(&nodes, wall)?.found(walls.bounds_of(wall), basis)
+    }
+
     /// None if more must be awaited.
     pub fn found(&self) -> Option<Founding> {
-        let nodes = Vec::from_iter(self.witnesses.iter().filter(|it| it.node.is_some()));
-        let carried = |it| Some((it, self.carried(it)?));
+        let (nodes, walls) = self.nodes_and_walls();
+        let carried = |it| Some((it, Witness::for_coordinator(it, self.carried(it)?)));
         let mut times = Vec::from_iter(nodes.iter().copied().filter_map(carried));
         if times.len() >= COPIES {
             return founding(times, &nodes, Basis::Carried);
@@ -158,17 +248,15 @@ impl Evidence<'_> {
         let coordinators = self.witnesses.iter().filter(|it| it.node.is_none());
         times.extend(coordinators.filter_map(carried));
         // One or two carriers may have stood still, or leapt. The wall clocks can then hold them back, or settle between them.
-        let walls = Vec::from_iter(nodes.iter().map(|it| it.for_coordinator(it.clocks.wall)));
-        let tally = Walls::new(walls.clone(), self.machines);
-        let is_over = self.wait == Wait::Over || nodes.len() >= self.machines;
-        let wall = (tally
+        let is_over = self.is_over(&nodes);
+        let wall = (walls
             .reached_by_majority()
-            .or(tally.vouched_for(self.word_ms)))
-        .or(tally.slowest_half().filter(|_| is_over));
-        let is_borne_out = |&(witness, offset): &(&Witness, i64)| {
-            let own = witness.for_coordinator(witness.clocks.wall);
-            agree(self.by_wall(witness) / MS, offset / MS)
-                && wall.is_some_and(|it| agree(it / MS, own / MS))
+            .or(walls.vouched_for(self.word_ms)))
+        .or(walls.slowest_half().filter(|_| is_over));
+        let is_borne_out = |&(witness, time): &(&Witness, Bounds)| {
+            let [own, by_wall] = [witness.clocks.wall, self.by_wall(witness)]
+                .map(|it| witness.for_coordinator(it).least / MS);
+            agree(by_wall, time.least / MS) && wall.is_some_and(|it| agree(it / MS, own))
         };
         // A machine that has yet to speak may have kept running, and could show that the clocks are wrong.
         if self.wait == Wait::Brief
@@ -179,17 +267,29 @@ impl Evidence<'_> {
         {
             return None;
         }
+        let stored = |it: &Witness| self.record.at.offset_from(Time(it.clocks.own));
         if let Some(wall) = wall.filter(|_| times.len() < COPIES) {
-            let witness = nodes[walls.iter().position(|&it| it == wall)?];
-            let least = self.record.at.offset_from(Time(witness.clocks.own));
-            times.push((witness, self.by_wall(witness).max(least)));
+            let witness = with_wall(&nodes, wall)?;
+            let time = self.by_wall(witness).max(stored(witness));
+            let by = time.saturating_sub(witness.clocks.wall);
+            times.push((witness, walls.bounds_of(wall).shifted(by)));
         }
         if times.is_empty() && is_over {
-            let witness = *nodes.first()?;
-            let offset = self.record.at.offset_from(Time(witness.clocks.own));
-            return founding(vec![(witness, offset)], &nodes, Basis::Unknown);
+            let witness = closest(&nodes)?;
+            return witness.found(witness.for_coordinator(stored(witness)), Basis::Unknown);
         }
         founding(times, &nodes, Basis::Estimated)
+    }
+
+    fn nodes_and_walls(&self) -> (Vec<&Witness>, Walls) {
+        let nodes = Vec::from_iter(self.witnesses.iter().filter(|it| it.node.is_some()));
+        let walls = nodes.iter().map(|it| it.for_coordinator(it.clocks.wall));
+        let walls = Walls::new(walls, self.machines);
+        (nodes, walls)
+    }
+
+    fn is_over(&self, nodes: &[&Witness]) -> bool {
+        self.wait == Wait::Over || nodes.len() >= self.machines
     }
 
     /// The time that a machine has carried on. Its wall clock may mend its drift, as it would have under a running node.
@@ -212,22 +312,24 @@ impl Evidence<'_> {
     }
 }
 
-/// The middle one of these times, or the earlier of two. Its own node becomes the founder, so that delays bear only on the choice.
+fn with_wall<'a>(nodes: &[&'a Witness], least: i64) -> Option<&'a Witness> {
+    let is_it = |it: &&Witness| it.for_coordinator(it.clocks.wall).least == least;
+    nodes.iter().copied().find(is_it)
+}
+
+fn closest<'a>(nodes: &[&'a Witness]) -> Option<&'a Witness> {
+    nodes.iter().copied().min_by_key(|it| it.lead.width())
+}
+
+/// The middle one of these times, or the earlier of two. They are offsets from the coordinator's clock. Its own node
+/// becomes the founder, so that a pause which the coordinator has hidden bears only on the choice.
 pub fn founding(
-    mut times: Vec<(&Witness, i64)>,
+    mut times: Vec<(&Witness, Bounds)>,
     nodes: &[&Witness],
     basis: Basis,
 ) -> Option<Founding> {
-    times.sort_by_key(|(witness, offset)| witness.for_coordinator(*offset));
-    let (mut witness, mut offset) = times[times.len().checked_sub(1)? / 2];
-    if witness.node.is_none() {
-        let latest = nodes.iter().max_by_key(|it| it.heard_at)?;
-        offset = latest.from_coordinator(witness.for_coordinator(offset));
-        witness = latest;
-    }
-    Some(Founding {
-        founder: witness.node?,
-        offset,
-        basis,
-    })
+    let middle = Bounds::median(times.iter().map(|it| it.1))?;
+    times.sort_by_key(|it| it.1.least);
+    let witness = Some(times[(times.len() - 1) / 2].0).filter(|it| it.node.is_some());
+    witness.or(closest(nodes))?.found(middle, basis)
 }

@@ -1,4 +1,6 @@
-use scatterback_model::steady::{Agreement, Flaw, NOT_AHEAD, ONE_TIME, OUTAGE_COUNTS, Restart};
+use scatterback_model::steady::{
+    Agreement, Flaw, Handover, NARROWS, NOT_AHEAD, ONE_TIME, OUTAGE_COUNTS, Restart, WITHIN,
+};
 use stateright::{Checker, Model};
 use std::fmt::Debug;
 use std::hash::Hash;
@@ -18,6 +20,7 @@ const RESTART: Restart = Restart {
     machines: 5,
     wrong_crystals: 1,
     may_be_blind: false,
+    has_stalls: false,
     flaw: None,
 };
 
@@ -60,6 +63,28 @@ fn a_restart_shortens_no_lifetime_and_counts_the_outage() {
             [""; 0]
         );
     }
+}
+
+#[test]
+fn no_stall_begins_an_era_ahead() {
+    let model = Restart {
+        machines: 4,
+        has_stalls: true,
+        ..RESTART
+    };
+    assert_eq!(broken(model), [""; 0]);
+    let flaw = Some(Flaw::ReportsTakeNoTime);
+    assert_eq!(broken(Restart { flaw, ..model }), [NOT_AHEAD]);
+}
+
+#[test]
+fn no_stall_takes_a_node_away_from_the_time_that_it_is_handed() {
+    let handover = |machines, flaw| broken(Handover { machines, flaw });
+    for machines in [4, 5] {
+        assert_eq!(handover(machines, None), [""; 0]);
+    }
+    assert!(handover(4, Some(Flaw::TakeTheMiddle)).contains(&WITHIN));
+    assert_eq!(handover(4, Some(Flaw::RoughVotesBlur)), [NARROWS]);
 }
 
 /// These are the limits that docs/guarantees.md states.

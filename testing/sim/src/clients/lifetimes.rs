@@ -1,7 +1,12 @@
 //! A lower bound on expiry. The check of linearizability lets an expiring value vanish at any time,
 //! so this one demands that it has had its time first.
+//!
+//! Few keys happen to end just when a clock errs. So the nodes' times are checked too: a lifetime that any node could
+//! have begun must not have ended early at any other.
 
+use crate::world::Id;
 use scatterback_history::{Action, Operation, Outcome};
+use scatterback_protocol::Time;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -17,6 +22,8 @@ pub struct Allowance {
     pub gain: Option<u32>,
     /// For so long a node may have drifted from the others.
     pub unchecked: Duration,
+    /// Clocks have stood still or leapt by so much. That excuses a node's time, until its jurors show it, but no key.
+    pub hidden: Duration,
 }
 
 impl Allowance {
@@ -36,6 +43,10 @@ pub struct Lifetimes {
     operations: BTreeMap<Register, Vec<(Operation, Option<Duration>)>>,
     /// The least and the greatest error that any wall clock has had.
     clock_errors_ms: (i64, i64),
+    /// Each node's bounds of the steady time in milliseconds, whenever they have parted from the world's time anew.
+    times: Vec<(Id, Time, [u64; 2])>,
+    /// How far each node's were last ahead of that.
+    leads: BTreeMap<Id, (Time, [i64; 2])>,
 }
 
 impl Lifetimes {
@@ -51,17 +62,52 @@ impl Lifetimes {
         self.clock_errors_ms = (least.min(error_ms), greatest.max(error_ms));
     }
 
+    pub fn note_times(&mut self, node: Id, at: Time, times: [u64; 2]) {
+        let leads = times.map(|it| it as i64 - (at.0 / 1_000_000) as i64);
+        let is_old = |(then, old): &(Time, [i64; 2])| {
+            at <= *then || (0..2).all(|it| leads[it].abs_diff(old[it]) <= 1)
+        };
+        if !self.leads.get(&node).is_some_and(is_old) {
+            self.leads.insert(node, (at, leads));
+            self.times.push((node, at, times));
+        }
+    }
+
+    /// Describes two times of nodes between which more has passed than in the world.
+    pub fn find_leap(&self, allowance: Allowance) -> Option<String> {
+        allowance.gain?;
+        let mut times = self.times.clone();
+        times.sort_by_key(|it| it.1);
+        let slack = self.slack(allowance, Duration::ZERO) + allowance.hidden;
+        // By how much a time is ahead of the fastest that the steady time may run.
+        let lead = |at: Time, ms: u64| {
+            let passed = Duration::from_nanos(at.0);
+            i128::from(ms) * 1_000_000 - (passed + allowance.of(passed)).as_nanos() as i128
+        };
+        let mut earliest = None;
+        times.into_iter().find_map(|(node, at, [least_ms, latest_ms])| {
+            let own = (lead(at, latest_ms), node, at);
+            let (before, other, then) = *earliest.insert(own.min(earliest.unwrap_or(own)));
+            let by = lead(at, least_ms) - before;
+            (by > slack.as_nanos() as i128).then(|| {
+                format!("what n{other} began at {then:?} has ended {by} ns early at n{node}, at {at:?}")
+            })
+        })
+    }
+
+    fn slack(&self, allowance: Allowance, lifetime: Duration) -> Duration {
+        let (least, greatest) = self.clock_errors_ms;
+        let wall_error = Duration::from_millis(greatest.abs_diff(least));
+        allowance.of(lifetime) + wall_error * u32::from(allowance.counts_wall_clocks)
+    }
+
     /// A key that was found absent too early, with the write before that and the operation that
     /// found it so.
     pub fn find_early_expiry(
         &self,
         allowance: Allowance,
     ) -> Option<(Register, Operation, Operation)> {
-        let (least, greatest) = self.clock_errors_ms;
-        let wall_error = Duration::from_millis(greatest.abs_diff(least));
-        let slack = |lifetime| {
-            allowance.of(lifetime) + wall_error * u32::from(allowance.counts_wall_clocks)
-        };
+        let slack = |lifetime| self.slack(allowance, lifetime);
         self.operations.iter().find_map(|(&key, all)| {
             let found_absent = |(operation, _): &&(Operation, _)| {
                 matches!(

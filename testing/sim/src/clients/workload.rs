@@ -565,6 +565,9 @@ impl Workload {
             let name = &self.keys[key].name;
             Promise::RightAnswers.fail(format!("key {name} expired early:\n{write}\n{absence}"));
         }
+        if let Some(leap) = self.lifetimes.find_leap(allowance) {
+            Promise::RightAnswers.fail(format!("the steady time has leapt: {leap}"));
+        }
     }
 
     fn record_effects(

@@ -364,6 +364,7 @@ impl<'a> Cluster<'a> {
                         own: now.0,
                         wall: 0,
                         kept: self.map.era.map(|it| (it.number, it.offset)),
+                        ..Clocks::default()
                     }),
                     ..Health::default()
                 };

@@ -840,6 +840,7 @@ impl Move {
             heard_ms: None,
             postmark: None,
             pace_ppm: None,
+            clock: None,
             fence: None,
             inquiry: None,
             heard_inquiry: *news.message.heard_inquiry().expect("it is a map"),

@@ -62,6 +62,7 @@ mod scars;
 mod second_ends;
 mod side_ports;
 mod slow_links;
+mod slow_time;
 mod stage;
 mod standing_heirs;
 mod steady_time;

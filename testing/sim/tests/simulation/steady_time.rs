@@ -21,7 +21,7 @@ fn stray_all(world: &mut World, error_ms: i64) {
 }
 
 /// Sends a command about the key `KEY`, which the history does not know, to its master.
-fn call(world: &mut World, command: &str) -> Reply {
+pub fn call(world: &mut World, command: &str) -> Reply {
     let Subject { key, master, .. } = expiring_subject(world);
     let name = &world.workload.keys[key].name;
     let name = format!("{{{}}}other", name.split(['{', '}']).nth(1).unwrap_or(name));
@@ -38,7 +38,7 @@ fn number(world: &mut World, command: &str) -> i64 {
 }
 
 /// By the coordinators' clocks, which stay right.
-fn date_ms(world: &World) -> i64 {
+pub fn date_ms(world: &World) -> i64 {
     world.processes[world.active_coordinator()].wall_ms(world.now) as i64
 }
 
@@ -212,7 +212,7 @@ fn no_key_comes_back_when_the_date_goes_back() {
 }
 
 /// Every machine but these is off for half a minute.
-fn power_off(world: &mut World, spared: &[Id], error_ms: i64) {
+pub fn power_off(world: &mut World, spared: &[Id], error_ms: i64) {
     world.run_for(SECOND * 2);
     world.everyone().for_each(|id| world.kill(id));
     for id in world.everyone().filter(|it| !spared.contains(it)) {
