@@ -330,10 +330,6 @@ impl SteadyTime {
             false => tally.middle(),
         };
         let Some(middle) = middle.filter(|it| it.is_finite()) else {
-            // The bounds widen for as long as rounds settle nothing.
-            if let Some(clock) = self.clock.as_mut().filter(|_| is_over) {
-                clock.prove(clock.bounds(now), now, self.crystal.ppm());
-            }
             return;
         };
         // The longer that it has asked in vain for a close answer, the wider one will do.
@@ -348,24 +344,46 @@ impl SteadyTime {
         }
         let offset = self.next_offset(&tally, middle, (is_settled, is_over), now);
         self.correct(offset, middle, now);
-        let clock = self.clock.as_mut().expect("it was corrected");
-        // What earlier rounds have proven holds no more if the clock may have stood still or leapt since.
-        let known = before.map_or(middle, |it| it.bounds(now));
-        let is_void = self.doubt.is_some() || known.shared_with(middle).is_none();
-        if is_void {
-            self.latest_ms = 0;
-        }
-        let proven = match is_void && is_settled {
-            true => middle,
-            false => known.clamped_to(middle),
-        };
-        let is_trusting = Mutant::MiddleOfSlowAnswers.is_on();
-        let proven = [proven, Bounds::point(clock.offset())][usize::from(is_trusting)];
-        clock.prove(proven, now, self.crystal.ppm());
+        self.prove(before, &tally, middle, is_settled, now);
+        let clock = self.clock.expect("it was corrected");
         if let Some(doubt) = self.doubt.take_if(|_| is_settled)
             && (doubt.offset).is_none_or(|it| it.abs_diff(clock.offset()) > nanos(STEP_MIN) as u64)
         {
             self.sure_since = now;
+        }
+    }
+
+    fn prove(
+        &mut self,
+        before: Option<SteadyClock>,
+        tally: &Tally,
+        middle: Bounds,
+        is_settled: bool,
+        now: Time,
+    ) {
+        let (clock, ppm) = (
+            self.clock.as_mut().expect("it was corrected"),
+            self.crystal.ppm(),
+        );
+        // The few that a node still hears may be drifting away with it, so they narrow nothing.
+        let firm = tally.middle().filter(|it| it.is_finite());
+        let known = before.map_or(middle, |it| it.bounds(now));
+        // What earlier rounds have proven holds no more if the clock may have stood still or leapt since.
+        let is_void =
+            self.doubt.is_some() || firm.is_some_and(|it| known.shared_with(it).is_none());
+        match (firm, before) {
+            _ if Mutant::MiddleOfSlowAnswers.is_on() || Mutant::KeepOwnTime.is_on() => {
+                clock.prove(Bounds::point(clock.offset()), now, 0)
+            }
+            (None, _) if is_void && is_settled && known.shared_with(middle).is_some() => {
+                clock.prove(known.with(middle.least).with(middle.greatest), now, ppm)
+            }
+            _ if is_void && is_settled => clock.prove(middle, now, ppm),
+            (None, Some(before)) if !is_void => clock.keep_proof(before),
+            _ => clock.prove(known.clamped_to(middle), now, ppm),
+        }
+        if is_void {
+            self.latest_ms = 0;
         }
     }
 
@@ -393,7 +411,9 @@ impl SteadyTime {
             if let Some(it) = &mut self.slack {
                 (it.least, it.greatest) = (toward(it.least, 0), toward(it.greatest, 0));
             }
-            self.crystal.measure(middle, now);
+            if let Some(firm) = tally.middle().filter(|it| it.is_finite()) {
+                self.crystal.measure(firm, now);
+            }
             if !self.crystal.is_sound() || middle.width() > CLOSE {
                 self.panel.quicken();
             }
@@ -427,12 +447,16 @@ impl SteadyTime {
         clock.correct(offset, now);
     }
 
-    /// Only whole milliseconds between the offset and a bound count, so a node with close bounds shows one time.
+    /// Only whole milliseconds between the offset and a bound count, so a node with close bounds shows one time. Nor
+    /// does the drift of one round, for which lifetimes are as exact as the crystals.
     fn show(&mut self, now: Time) {
         let Some(clock) = self.clock else {
             return;
         };
-        let (ms, proven) = (clock.at(now).ms(), clock.proven());
+        let (ms, proven) = (
+            clock.at(now).ms(),
+            clock.bounds_excusing(self.timing.heartbeat(), now),
+        );
         let [below, above] =
             [proven.least, proven.greatest].map(|it| it.abs_diff(clock.offset()) / 1_000_000);
         let (least, most) = (ms.saturating_sub(below), ms.saturating_add(above));
@@ -440,7 +464,9 @@ impl SteadyTime {
             self.shown_ms = least;
         }
         // It stands still while the bounds narrow, so that no key seems to have more time left than it was given.
-        self.latest_ms = self.latest_ms.max(most);
+        if most > self.latest_ms || most + NOTEWORTHY_MS < self.latest_ms {
+            self.latest_ms = most;
+        }
     }
 }
 

@@ -127,24 +127,35 @@ impl SteadyClock {
     /// nodes differ by no more than their bounds allow together.
     #[inline]
     pub fn bounds(self, own: Time) -> Bounds {
-        let age_ms = own.0.abs_diff(self.proven_at.0).div_ceil(1_000_000);
-        let drift = Duration::from_nanos(age_ms.saturating_mul(self.drift_ppm.into()));
-        let mut bounds = self.proven().widened(drift);
+        let age = Duration::from_nanos(own.0.abs_diff(self.proven_at.0));
+        let mut bounds = self.aged_by(age);
         if let Some((_, earlier)) = self.step.filter(|it| own < it.0) {
             bounds.least = (bounds.least).saturating_sub(self.offset.saturating_sub(earlier));
         }
         bounds
     }
 
-    /// The same when it was last proven.
+    /// The same for the present, without what the crystal may drift in the time that is `excused`.
     #[inline]
-    pub fn proven(self) -> Bounds {
-        self.slack.shifted(self.offset)
+    pub fn bounds_excusing(self, excused: Duration, now: Time) -> Bounds {
+        self.aged_by(now - (self.proven_at + excused))
+    }
+
+    #[inline]
+    fn aged_by(self, age: Duration) -> Bounds {
+        let drift = (age.as_micros() as u64).saturating_mul(self.drift_ppm.into()) / 1000;
+        (self.slack.shifted(self.offset)).widened(Duration::from_nanos(drift))
     }
 
     pub fn prove(&mut self, bounds: Bounds, at: Time, drift_ppm: u32) {
         self.slack = (bounds.with(self.offset)).shifted(self.offset.saturating_neg());
         (self.proven_at, self.drift_ppm) = (at, drift_ppm);
+    }
+
+    /// The offset has moved since `earlier`, with nothing new proven.
+    pub fn keep_proof(&mut self, earlier: SteadyClock) {
+        let bounds = earlier.aged_by(Duration::ZERO);
+        self.prove(bounds, earlier.proven_at, earlier.drift_ppm);
     }
 
     pub fn slew(&mut self, by: i64) {

@@ -92,6 +92,9 @@ pub fn coordinator_stalls_beside_a_lone_keeper(world: &mut World) {
         it.from == 0 && is_reading(&it.message)
     });
     restart(world, 1..world.nodes().end);
+    world.obstruct(Fate::Lost, SECOND * 5 / 4, |it| {
+        it.from == 0 && is_report(&it.message)
+    });
     for _ in 0..world.nodes().len() * 2 {
         world.await_sent(|it| it.from != 0 && is_report(&it.message));
     }
