@@ -30,6 +30,7 @@ use scatterback_protocol::steady::{
 use scatterback_protocol::time::drift;
 use scatterback_protocol::{Addr, Clock, LogId, Steady, SteadyClock, Time, Timing};
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 /// Commands wait out a correction backwards of up to this much, and see no time twice. A lifetime can end so much early.
 const STANDSTILL_MAX_MS: u64 = 1;
@@ -371,11 +372,13 @@ impl SteadyTime {
         // What earlier rounds have proven holds no more if the clock may have stood still or leapt since.
         let is_void =
             self.doubt.is_some() || firm.is_some_and(|it| known.shared_with(it).is_none());
+        let noteworthy = Duration::from_millis(NOTEWORTHY_MS);
+        let may_be_drift = known.widened(noteworthy).shared_with(middle).is_some();
         match (firm, before) {
             _ if Mutant::MiddleOfSlowAnswers.is_on() || Mutant::KeepOwnTime.is_on() => {
                 clock.prove(Bounds::point(clock.offset()), now, 0)
             }
-            (None, _) if is_void && is_settled && known.shared_with(middle).is_some() => {
+            (None, _) if is_void && is_settled && may_be_drift => {
                 clock.prove(known.with(middle.least).with(middle.greatest), now, ppm)
             }
             _ if is_void && is_settled => clock.prove(middle, now, ppm),

@@ -73,21 +73,18 @@ impl Lifetimes {
         }
     }
 
-    /// Describes two times of nodes between which more has passed than in the world.
+    /// Describes two times of nodes between which more has passed than in the world. This is to show what delays do, so it
+    /// allows all that the crystals can have drifted since the world began.
     pub fn find_leap(&self, allowance: Allowance) -> Option<String> {
         allowance.gain?;
         let mut times = self.times.clone();
         times.sort_by_key(|it| it.1);
-        let slack = self.slack(allowance, Duration::ZERO) + allowance.hidden;
-        // By how much a time is ahead of the fastest that the steady time may run.
-        let lead = |at: Time, ms: u64| {
-            let passed = Duration::from_nanos(at.0);
-            i128::from(ms) * 1_000_000 - (passed + allowance.of(passed)).as_nanos() as i128
-        };
+        let lead = |at: Time, ms: u64| i128::from(ms) * 1_000_000 - i128::from(at.0);
         let mut earliest = None;
         times.into_iter().find_map(|(node, at, [least_ms, latest_ms])| {
             let own = (lead(at, latest_ms), node, at);
             let (before, other, then) = *earliest.insert(own.min(earliest.unwrap_or(own)));
+            let slack = self.slack(allowance, at - Time(0)) + allowance.hidden + ROUNDING * 2;
             let by = lead(at, least_ms) - before;
             (by > slack.as_nanos() as i128).then(|| {
                 format!("what n{other} began at {then:?} has ended {by} ns early at n{node}, at {at:?}")

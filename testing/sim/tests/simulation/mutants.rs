@@ -162,7 +162,7 @@ fn script(mutant: Mutant) -> Option<Script> {
         DeadlineUnconfirmed | IgnoreJurors => clocks::master_wakes_to_a_write_with_a_lifetime,
         MiddleOfSlowAnswers => crate::slow_time::founder_is_slow_to_hear,
         LifetimeFromLowerBound => crate::slow_time::pause_is_hidden_behind_slow_answers,
-        ReportsTakeNoTime => crate::slow_time::coordinator_stalls_beside_a_lone_keeper,
+        ReportsTakeNoTime => crate::slow_time::heirs_of_a_lone_keeper_report_slowly,
         FoundOnSlowReports => crate::slow_time::first_reports_are_slow,
         KeepOwnTime => steady_time::clock_of_the_master_leaps,
         FirstClockDecides => steady_time::two_clocks_leap_and_answer_first,

@@ -8,6 +8,7 @@ use scatterback_protocol::Time;
 use scatterback_protocol::message::{Message, ToCoordinator, ToNode};
 use scatterback_sim::clients::Reply;
 use scatterback_sim::world::network::Fate;
+use scatterback_sim::world::process::Step;
 use scatterback_sim::{Promise, Setup, World, run_script};
 use std::time::Duration;
 
@@ -84,7 +85,7 @@ fn no_slow_question_answer_ping_or_report_moves_the_time_of_a_new_era() {
 }
 
 /// The other nodes do not hear the survivor, so the coordinator hands its time to one of them.
-pub fn coordinator_stalls_beside_a_lone_keeper(world: &mut World) {
+fn leave_a_lone_keeper(world: &mut World, meanwhile: impl FnOnce(&mut World)) {
     world.run_for(SECOND * 2);
     let (lease, active) = (Lease::take(world, SECOND * 8), world.active_coordinator());
     (world.coordinators().filter(|&it| it != active)).for_each(|it| world.kill(it));
@@ -92,20 +93,32 @@ pub fn coordinator_stalls_beside_a_lone_keeper(world: &mut World) {
         it.from == 0 && is_reading(&it.message)
     });
     restart(world, 1..world.nodes().end);
-    world.obstruct(Fate::Lost, SECOND * 5 / 4, |it| {
-        it.from == 0 && is_report(&it.message)
-    });
-    for _ in 0..world.nodes().len() * 2 {
-        world.await_sent(|it| it.from != 0 && is_report(&it.message));
-    }
-    world.freeze(active, SECOND);
+    meanwhile(world);
     world.run_for(SECOND * 4);
     lease.expect_its_end(world);
 }
 
+pub fn heirs_of_a_lone_keeper_report_slowly(world: &mut World) {
+    leave_a_lone_keeper(world, |world| {
+        world.obstruct(Fate::Delayed(MS * 180), SECOND, |it| {
+            it.from != 0 && is_report(&it.message)
+        });
+    });
+}
+
 #[test]
-fn a_coordinators_stall_does_not_move_the_time_that_it_hands_on() {
-    play(6, coordinator_stalls_beside_a_lone_keeper);
+fn no_slow_report_or_stall_of_the_coordinator_moves_the_time_that_it_hands_on() {
+    play(6, heirs_of_a_lone_keeper_report_slowly);
+    for step in [Step::Receive, Step::ReadClock, Step::Poll, Step::Send] {
+        play(6, |world| {
+            leave_a_lone_keeper(world, |world| {
+                for _ in 0..world.nodes().len() * 2 {
+                    world.await_sent(|it| it.from != 0 && is_report(&it.message));
+                }
+                world.pause(world.active_coordinator(), step, SECOND);
+            })
+        });
+    }
 }
 
 /// The standby's machine is the only one that keeps running, and all the others come back an hour fast.
