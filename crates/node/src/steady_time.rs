@@ -49,6 +49,9 @@ pub struct SteadyTime {
     clock: Option<SteadyClock>,
     /// While its own clock has the time only from slow answers, that lies so far to each side of the offset.
     slack: Option<Bounds>,
+    /// The offsets that the answers since the last doubt allow, if the crystal is sound. Lifetimes go by these, and are as
+    /// exact as the crystals. The clock's own bounds assume nothing, and so widen whenever answers are slow.
+    checked: Bounds,
     crystal: Crystal,
     sighting: Sighting,
     doubt: Option<Doubt>,
@@ -86,6 +89,7 @@ impl SteadyTime {
             era: Era::default(),
             clock: None,
             slack: None,
+            checked: Bounds::default(),
             crystal: Crystal::unknown(),
             sighting: Sighting::default(),
             doubt: Some(Doubt {
@@ -274,6 +278,7 @@ impl SteadyTime {
                 let by = nanos(passed) * self.pace.0 / 1_000_000;
                 it.slew(by);
                 self.crystal.slew(by);
+                self.checked = self.checked.shifted(by);
             }
         }
         self.show(now);
@@ -284,7 +289,7 @@ impl SteadyTime {
             self.era = era;
             self.clock = (era.founder == me).then(|| SteadyClock::new(era.offset));
             (self.doubt, self.slack, self.sure_since) = (None, None, now);
-            (self.shown_ms, self.latest_ms) = (0, 0);
+            (self.shown_ms, self.latest_ms, self.checked) = (0, 0, Bounds::point(era.offset));
             self.doubt(now);
             self.show(now);
             for question in std::mem::take(&mut self.early) {
@@ -345,7 +350,7 @@ impl SteadyTime {
         }
         let offset = self.next_offset(&tally, middle, (is_settled, is_over), now);
         self.correct(offset, middle, now);
-        self.prove(before, &tally, middle, is_settled, now);
+        self.prove(before, &tally, (middle, is_settled), now);
         let clock = self.clock.expect("it was corrected");
         if let Some(doubt) = self.doubt.take_if(|_| is_settled)
             && (doubt.offset).is_none_or(|it| it.abs_diff(clock.offset()) > nanos(STEP_MIN) as u64)
@@ -354,38 +359,40 @@ impl SteadyTime {
         }
     }
 
+    /// Brings both pairs of bounds up to date, after the offset.
     fn prove(
         &mut self,
         before: Option<SteadyClock>,
         tally: &Tally,
-        middle: Bounds,
-        is_settled: bool,
+        (middle, is_settled): (Bounds, bool),
         now: Time,
     ) {
-        let (clock, ppm) = (
-            self.clock.as_mut().expect("it was corrected"),
-            self.crystal.ppm(),
-        );
+        let clock = self.clock.as_mut().expect("it was corrected");
         // The few that a node still hears may be drifting away with it, so they narrow nothing.
-        let firm = tally.middle().filter(|it| it.is_finite());
-        let known = before.map_or(middle, |it| it.bounds(now));
-        // What earlier rounds have proven holds no more if the clock may have stood still or leapt since.
-        let is_void =
-            self.doubt.is_some() || firm.is_some_and(|it| known.shared_with(it).is_none());
-        let noteworthy = Duration::from_millis(NOTEWORTHY_MS);
-        let may_be_drift = known.widened(noteworthy).shared_with(middle).is_some();
-        match (firm, before) {
-            _ if Mutant::MiddleOfSlowAnswers.is_on() || Mutant::KeepOwnTime.is_on() => {
-                clock.prove(Bounds::point(clock.offset()), now, 0)
+        let is_firm = tally.middle().is_some_and(|it| it == middle);
+        let is_in_doubt = self.doubt.is_some();
+        let next = |known: Bounds| {
+            let is_within = |it| known.widened(it).shared_with(middle).is_some();
+            // What earlier rounds have shown holds no more if the clock may have stood still or leapt since.
+            match (is_in_doubt || is_firm && !is_within(STEP_MIN), is_firm) {
+                (false, false) => None,
+                (true, false) if is_within(Duration::from_millis(NOTEWORTHY_MS)) => {
+                    Some(known.with(middle.least).with(middle.greatest))
+                }
+                (true, _) if is_settled => Some(middle),
+                _ => Some(known.clamped_to(middle)),
             }
-            (None, _) if is_void && is_settled && may_be_drift => {
-                clock.prove(known.with(middle.least).with(middle.greatest), now, ppm)
-            }
-            _ if is_void && is_settled => clock.prove(middle, now, ppm),
-            (None, Some(before)) if !is_void => clock.keep_proof(before),
-            _ => clock.prove(known.clamped_to(middle), now, ppm),
+        };
+        let before = before.unwrap_or(*clock);
+        match next(before.bounds(now)) {
+            Some(bounds) => clock.prove(bounds, now, self.crystal.ppm()),
+            None => clock.keep_proof(before),
         }
-        if is_void {
+        self.checked = (next(self.checked).unwrap_or(self.checked)).with(clock.offset());
+        if Mutant::MiddleOfSlowAnswers.is_on() || Mutant::KeepOwnTime.is_on() {
+            self.checked = Bounds::point(clock.offset());
+        }
+        if is_in_doubt || clock.offset() < before.offset().saturating_sub(nanos(STEP_MIN)) {
             self.latest_ms = 0;
         }
     }
@@ -438,6 +445,7 @@ impl SteadyTime {
         let clock = self.clock.get_or_insert_with(|| {
             let mut clock = SteadyClock::new(offset);
             clock.prove(middle, now, self.crystal.ppm());
+            self.checked = middle;
             clock
         });
         let by_ms = offset.saturating_sub(clock.offset()) / 1_000_000;
@@ -450,18 +458,14 @@ impl SteadyTime {
         clock.correct(offset, now);
     }
 
-    /// Only whole milliseconds between the offset and a bound count, so a node with close bounds shows one time. Nor
-    /// does the drift of one round, for which lifetimes are as exact as the crystals.
+    /// Only whole milliseconds between the offset and a bound count, so a node with close bounds shows one time.
     fn show(&mut self, now: Time) {
         let Some(clock) = self.clock else {
             return;
         };
-        let (ms, proven) = (
-            clock.at(now).ms(),
-            clock.bounds_excusing(self.timing.heartbeat(), now),
-        );
+        let (ms, checked) = (clock.at(now).ms(), self.checked);
         let [below, above] =
-            [proven.least, proven.greatest].map(|it| it.abs_diff(clock.offset()) / 1_000_000);
+            [checked.least, checked.greatest].map(|it| it.abs_diff(clock.offset()) / 1_000_000);
         let (least, most) = (ms.saturating_sub(below), ms.saturating_add(above));
         if least > self.shown_ms || least + STANDSTILL_MAX_MS < self.shown_ms {
             self.shown_ms = least;

@@ -135,12 +135,6 @@ impl SteadyClock {
         bounds
     }
 
-    /// The same for the present, without what the crystal may drift in the time that is `excused`.
-    #[inline]
-    pub fn bounds_excusing(self, excused: Duration, now: Time) -> Bounds {
-        self.aged_by(now - (self.proven_at + excused))
-    }
-
     #[inline]
     fn aged_by(self, age: Duration) -> Bounds {
         let drift = (age.as_micros() as u64).saturating_mul(self.drift_ppm.into()) / 1000;
