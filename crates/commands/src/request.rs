@@ -243,12 +243,19 @@ impl<'a> Request<'a> {
             call.keys.check_gap().map(|()| result)
         });
         let (first_sent_ms, is_repeated) = (call.first_sent_ms, call.is_repeated);
-        let has_used_time = call.keys.has_used_time();
+        let (has_used_time, passed_ms) = (call.keys.has_used_time(), call.keys.passed_ms());
         let (mut effects, publications) = (call.data.keys.into_effects(), call.publications);
         self.tally.work += effects.work;
         self.tally.has_used_time |= has_used_time;
         if has_used_time && !self.host.knows_time() {
             return Err(try_again(TIME_UNKNOWN));
+        }
+        if passed_ms > self.shared.confirmed_ms
+            && matches!(result, Ok(_) | Err(Stop::Error(_)))
+            && !Mutant::ExpiryUnconfirmed.is_on()
+        {
+            self.session.freshness.renew(self.host);
+            return Err(Stop::Held(slot, Cause::Unconfirmed));
         }
         let result = match result {
             Ok(result) => result,
@@ -333,6 +340,10 @@ impl<'a> Request<'a> {
         let is_map_behind = needed > 0 && self.host.map().is_none_or(|it| it.version < needed);
         self.shared.written.begin_request();
         let latest_ms = self.host.latest_ms();
+        let expiry_ms = match self.session.freshness.has_waited_for_expiry(self.host) {
+            true => wall_ms.min(self.shared.confirmed_ms),
+            false => wall_ms,
+        };
         let (log, in_slot) = (self.host.log(), slot.unwrap_or_default());
         let mut keys = View::new(log, in_slot, final_above, wall_ms, seed, self.arena);
         // No cluster runs below these levels. Tests do, to make the entries that old disks still hold.
@@ -340,7 +351,8 @@ impl<'a> Request<'a> {
         keys.may_chunk = self.shared.feature_level >= Some(FeatureLevel::RELEASE_0_3);
         keys.level = self.shared.feature_level.unwrap_or_default();
         (keys.deadline, keys.calendar) = (self.shared.timer.deadline(), calendar);
-        (keys.hints, keys.latest_ms) = (&self.shared.hints, latest_ms);
+        (keys.expiry_ms, keys.latest_ms) = (expiry_ms, latest_ms);
+        keys.hints = &self.shared.hints;
         Call {
             data: datatypes::Call {
                 args: self.args,

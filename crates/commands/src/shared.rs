@@ -21,7 +21,7 @@ use crate::written::Written;
 use scatterback_keyspace::read_ahead::Hint;
 use scatterback_protocol::machine::ClientId;
 use scatterback_protocol::map::ClusterMap;
-use scatterback_protocol::{FeatureLevel, Seq, Slot, Time};
+use scatterback_protocol::{Clock, FeatureLevel, Seq, Slot, Time};
 use scatterback_spec::User;
 use scatterback_workers::Lendable;
 use std::collections::BTreeMap;
@@ -72,6 +72,9 @@ pub struct Shared {
     pub hints: Vec<Hint>,
     /// The cluster's, by the last map that this node had.
     pub feature_level: Option<FeatureLevel>,
+    /// The time of the jurors' last confirmation, by which keys expire. Only their answers show a leap of the clock
+    /// (rule: clocks-are-outvoted).
+    pub(crate) confirmed_ms: u64,
     pub(crate) map_replies: MapReplies,
     pub(crate) encoded_map: EncodedMap,
     pub scripts: Lendable<ScriptCache>,
@@ -121,7 +124,11 @@ impl Shared {
 
     /// To be called before requests are run, after [`Self::follow_map`].
     #[inline]
-    pub fn follow_clocks(&mut self, now: Time, host: &mut dyn Host) {
+    pub fn follow_clocks(&mut self, Clock { now, wall_ms }: Clock, host: &mut dyn Host) {
+        let unconfirmed = now - host.confirmed_at().min(now);
+        let watermark_ms = host.map().map_or(0, |it| it.expiry_watermark_ms);
+        let confirmed_ms = wall_ms.saturating_sub(unconfirmed.as_millis() as u64);
+        self.confirmed_ms = confirmed_ms.max(watermark_ms.min(wall_ms));
         self.ledger.follow_losses(now, host.log().losses());
         self.written.follow(host, self.feature_level);
         if let Some(time) = self.written.clocks.steady_time(now) {

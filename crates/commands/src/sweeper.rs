@@ -177,9 +177,7 @@ impl FieldSweeper {
         let first = Some(due.earliest().end_ms(&calendar)).filter(|&it| it < u64::MAX);
         self.credit = (self.credit + earned).min(CREDIT_PER_TURN_MAX / 4);
         if first.is_some_and(|it| it <= wall_ms) && now >= self.rests_until {
-            // Only the jurors' answers show a leap of this clock (rule: clocks-are-outvoted).
-            let unconfirmed = now - context.host.confirmed_at().min(now);
-            context.clock.wall_ms = wall_ms.saturating_sub(unconfirmed.as_millis() as u64);
+            context.clock.wall_ms = context.shared.confirmed_ms;
             if first > Some(context.clock.wall_ms) {
                 context.host.ask_confirmation(context.host.next_ticket());
             }

@@ -70,6 +70,8 @@ pub struct Summary {
     pub only_removes: bool,
     /// See [`View::has_used_time`].
     pub has_used_time: bool,
+    /// See [`View::passed_ms`].
+    pub passed_ms: u64,
     /// A job has come to a key that was written after its time was read.
     pub has_met_later: bool,
     /// See [`Effects::work`].
@@ -92,6 +94,7 @@ impl Default for Summary {
         Summary {
             only_removes: true,
             has_used_time: false,
+            passed_ms: 0,
             has_met_later: false,
             work: 0,
             only_expiries: None,
@@ -109,6 +112,7 @@ impl Summary {
     pub fn add(&mut self, other: &Summary) {
         self.only_removes &= other.only_removes;
         self.has_used_time |= other.has_used_time;
+        self.passed_ms = self.passed_ms.max(other.passed_ms);
         let both = self
             .first_expiry_ms
             .into_iter()

@@ -77,10 +77,14 @@ fn key_work(key: &[u8]) -> usize {
 
 /// What is written lives for `'a`, and what is read only for `'log`, since appending may move it.
 pub struct View<'a: 'log, 'log> {
-    /// The time in milliseconds by which the whole request judges expiry.
+    /// The time of the whole request, in milliseconds.
     wall_ms: u64,
     /// The most that the time can be, if that is more.
     pub latest_ms: u64,
+    /// The time by which it judges expiry. That is the request's, or a little earlier.
+    pub expiry_ms: u64,
+    /// The latest time that it has taken for past.
+    passed_ms: Cell<u64>,
     has_used_time: Cell<bool>,
     /// How often it has been given a write.
     puts: usize,
@@ -245,6 +249,8 @@ impl<'a, 'log> View<'a, 'log> {
             slot,
             wall_ms,
             latest_ms: 0,
+            expiry_ms: wall_ms,
+            passed_ms: Cell::new(0),
             has_used_time: Cell::new(false),
             puts: 0,
             seed,
@@ -743,9 +749,9 @@ impl<'a, 'log> View<'a, 'log> {
 
     /// Whether a key with this time of expiry has expired.
     pub fn is_past(&self, expires_at_ms: Option<u64>) -> bool {
-        let is_past = expires_at_ms.is_some_and(|at| self.calendar.end_ms(at) <= self.wall_ms);
-        self.has_used_time.update(|it| it || is_past);
-        is_past
+        let end_ms = expires_at_ms.map(|at| self.calendar.end_ms(at));
+        let passed_ms = end_ms.filter(|&it| it <= self.expiry_ms);
+        passed_ms.inspect(|&it| self.take_for_past(it)).is_some()
     }
 
     /// The deadline for a date that the client has named.
@@ -758,7 +764,7 @@ impl<'a, 'log> View<'a, 'log> {
         self.calendar.date_ms(self.now_ms().max(self.latest_ms))
     }
 
-    /// The time by which keys expire, in milliseconds.
+    /// The time of the request, in milliseconds.
     pub fn now_ms(&self) -> u64 {
         self.has_used_time.set(true);
         self.wall_ms

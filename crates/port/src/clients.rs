@@ -142,7 +142,7 @@ impl Clients {
         (self.now, self.has_news) = (clock.now, false);
         self.shared.census.started_at.get_or_insert(clock.now);
         self.shared.follow_map(host.map());
-        self.shared.follow_clocks(clock.now, host);
+        self.shared.follow_clocks(clock, host);
         (self.shared.walks).follow(host, self.shared.census.connections_ever, clock.now);
         ended::forget(&mut self.shared, &self.connections, SERVE_WORK);
         self.shared.snapshots.hold.poll(clock.now, host.log());
@@ -587,10 +587,12 @@ impl Clients {
             self.schedule(client);
         }
         self.note_change(client, before);
-        let inquiry = self
-            .connections
-            .get_mut(client)
-            .and_then(|it| it.session.inquiry.take());
+        let inquiry = self.connections.get_mut(client).and_then(|it| {
+            if held != Some(Cause::Unconfirmed) {
+                it.session.freshness.end_turn();
+            }
+            it.session.inquiry.take()
+        });
         if let Some(inquiry) = inquiry {
             work += self.answer_inquiry(client, &inquiry, host);
             work += usize::from(self.shared.timer.end_request()) * SERVE_WORK;

@@ -102,6 +102,8 @@ listed_enum! {
         CalendarStepsAhead,
         /// A write gets its deadline before it is confirmed (rule: clocks-are-outvoted).
         DeadlineUnconfirmed,
+        /// A request finds a key expired by a time that the jurors have not confirmed (rule: clocks-are-outvoted).
+        ExpiryUnconfirmed,
         /// The time follows most wall clocks when they step ahead (rule: steps-need-a-word).
         FollowAnyStep,
         /// It does so once all nodes have restarted (rule: steps-need-a-word).

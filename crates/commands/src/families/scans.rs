@@ -432,10 +432,10 @@ pub(super) fn select<'a>(
         is_expired,
     } in found
     {
-        if is_expired {
-            // Leaving it out says that it is gone, which looking at it makes true for good.
-            request.on_slot(Some(slot), |call| call.keys.get(key).map(drop))?;
-        } else if scan.type_name.is_none_or(|name| name.as_str() == type_name) {
+        // Leaving it out says that it is gone, which looking at it makes true for good.
+        let is_gone =
+            is_expired && request.on_slot(Some(slot), |call| Ok(call.keys.get(key)?.is_none()))?;
+        if !is_gone && scan.type_name.is_none_or(|name| name.as_str() == type_name) {
             keys.push(key);
         }
     }

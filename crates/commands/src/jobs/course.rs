@@ -453,7 +453,9 @@ impl Job {
         let Stage::Finished(run, finished) = &mut self.stage else {
             unreachable!("it has finished")
         };
-        if finished.is_outdated && !is_broken {
+        // The clock may have leapt before the job began, and been corrected since (rule: clocks-are-outvoted).
+        let was_early = finished.output.summary.passed_ms > request.clock.wall_ms;
+        if (finished.is_outdated || was_early) && !is_broken {
             return Err(self.run_again_at_a_later_time(request));
         }
         if is_broken || finished.may_revive(request.host) {

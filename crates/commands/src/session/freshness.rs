@@ -27,6 +27,8 @@ pub struct Freshness {
     had_costly_read: bool,
     /// So many requests, from the front one on, are confirmed by their sender (rule: witnesses-vouch).
     witnessed: u32,
+    /// Its input has got a new ticket for an expiry, and the connection has since waited for nothing else.
+    is_renewed: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -95,6 +97,31 @@ impl Freshness {
             host.ask_confirmation(self.newest.ticket);
         }
         self.front.ticket <= confirmed_at
+    }
+
+    /// The front request has found a deadline passed that is later than the last confirmation. It waits for the next.
+    ///
+    /// Only the jurors' answers show that this node's clock has not leapt (rule: clocks-are-outvoted).
+    #[cold]
+    pub fn renew(&mut self, host: &mut dyn Host) {
+        if !self.is_renewed || self.confirm_beforehand(host) {
+            let ticket = host.next_ticket();
+            (self.front.ticket, self.newest.ticket, self.is_renewed) = (ticket, ticket, true);
+            host.ask_confirmation(ticket);
+        }
+    }
+
+    /// Whether the front request is to judge expiry by the confirmed time. In a busy hash, another deadline passes
+    /// during each round trip, so a pipeline waits only once.
+    #[inline]
+    pub fn has_waited_for_expiry(&mut self, host: &mut dyn Host) -> bool {
+        self.is_renewed && self.confirm_beforehand(host)
+    }
+
+    /// The connection's turn has ended, and not for lack of a confirmation.
+    #[inline]
+    pub fn end_turn(&mut self) {
+        self.is_renewed = false;
     }
 
     /// Whether to confirm a request before it runs. Any other is run to see whether it writes, and

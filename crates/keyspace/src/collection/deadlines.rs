@@ -164,7 +164,7 @@ impl<'log> Deadlines<'log> {
         let mut end_ms = 0;
         for (index, through) in keys
             .calendar
-            .passed_at(keys.now_ms())
+            .passed_at(keys.expiry_ms)
             .into_iter()
             .enumerate()
         {
@@ -182,6 +182,7 @@ impl<'log> Deadlines<'log> {
             };
             end_ms = end_ms.max(keys.calendar.end_ms(self.lanes[index].expired_through_ms));
         }
+        keys.take_for_past(end_ms);
         Ok(end_ms)
     }
 

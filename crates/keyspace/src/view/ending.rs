@@ -26,6 +26,16 @@ impl<'a> View<'a, '_> {
         self.has_used_time.get()
     }
 
+    /// The latest time that the request has taken for past, which is 0 if it has found nothing expired.
+    pub fn passed_ms(&self) -> u64 {
+        self.passed_ms.get()
+    }
+
+    pub(crate) fn take_for_past(&self, at_ms: u64) {
+        self.has_used_time.set(true);
+        self.passed_ms.update(|it| it.max(at_ms));
+    }
+
     /// Counts a use of the time by a part of the request that had a view of its own.
     pub fn count_use_of_time(&self, is_used: bool) {
         self.has_used_time.update(|it| it || is_used);
@@ -124,6 +134,7 @@ impl<'a> View<'a, '_> {
         effects.expired += job.counts[2];
         effects.expired_fields += job.expired_fields;
         self.count_use_of_time(job.has_used_time);
+        self.passed_ms.update(|it| it.max(job.passed_ms));
         self.rely_on(job.first_expiry_ms);
         self.may_tie = false;
     }
@@ -135,6 +146,7 @@ impl<'a> View<'a, '_> {
         Summary {
             only_removes: effects.only_removes,
             has_used_time: self.has_used_time.get(),
+            passed_ms: self.passed_ms.get(),
             has_met_later: matches!(&self.source, Source::Loan(it) if it.0.has_met_later.get()),
             work: effects.work,
             only_expiries: effects.only_expiries,

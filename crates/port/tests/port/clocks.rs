@@ -1,10 +1,11 @@
 //! Requests that take effect later than they have read the time.
 
 use crate::jobs::{self, eval, finish_jobs};
-use crate::rig::{Rig, START_MS};
+use crate::rig::{Rig, START_MS, encode};
 use scatterback_commands::Writes;
 use scatterback_probes::Mutant;
 use scatterback_protocol::machine::{ClientId, ClientPort};
+use std::time::Duration;
 
 const HOUR_MS: u64 = 3_600_000;
 
@@ -38,6 +39,76 @@ fn a_trade_runs_again_if_its_time_has_been_doubted_since() {
     learn_the_time(&mut rig);
     assert_eq!(rig.read(1), ":1");
     assert_eq!(rig.ask("TTL a;TTL b"), ":1800 :1800");
+}
+
+/// The jurors answer all that has arrived, and then this much time passes, or seems to.
+fn answer_and_wait(rig: &mut Rig, ms: u64) {
+    rig.host.confirmed_at = Some(rig.clock.now);
+    rig.clock.now = rig.clock.now + Duration::from_millis(ms);
+    rig.clock.wall_ms += ms;
+    rig.serve();
+    rig.save();
+}
+
+/// The request has its confirmation, and the clock leaps before it runs.
+#[test]
+fn nothing_expires_until_the_jurors_have_confirmed_a_time_after_its_deadline() {
+    jobs::catching(&[Mutant::ExpiryUnconfirmed], || {
+        let (key, field) = ("SET {t} 1 PX 30", "HSETEX {t} PX 30 FIELDS 1 f 1");
+        let script = format!("{} return redis.call('INCR', KEYS[1])", jobs::SPIN);
+        for (set, request, [alive, expired]) in [
+            (key, &["INCR", "{t}"][..], [":2", ":1"]),
+            (key, &["SET", "{t}", "2", "NX"], ["$-1", "+OK"]),
+            (key, &["RENAME", "{t}", "{t}2"], ["+OK", "-ERR no such key"]),
+            (key, &["KEYS", "*"], ["*1 $3 {t}", "*0"]),
+            (key, &["EVAL", &script, "1", "{t}"], [":2", ":1"]),
+            (
+                key,
+                &["ACROSS", "0", "CALL", "DEL", "{t}", "a"],
+                [":1", ":0"],
+            ),
+            (field, &["HINCRBY", "{t}", "f", "1"], [":2", ":1"]),
+        ] {
+            for (has_leapt, expected) in [(true, alive), (false, expired)] {
+                let rig = &mut jobs::rig();
+                rig.ask(set);
+                rig.wait_ms(1);
+                rig.host.confirmed_at = Some(rig.clock.now);
+                rig.send_bytes(1, &[&b"BLPOP q 0.02\r\n"[..], &encode(request)].concat());
+                answer_and_wait(rig, 35);
+                for _ in 0..300 {
+                    rig.wait_ms(1);
+                    rig.save();
+                }
+                assert_eq!(rig.read(1), "*-1", "{request:?}");
+                if has_leapt {
+                    rig.clock.wall_ms = START_MS - 1000;
+                    rig.host.knows_time_since = Some(rig.clock.now);
+                }
+                rig.host.confirmed_at = None;
+                for _ in 0..300 {
+                    rig.wait_ms(1);
+                    rig.save();
+                }
+                assert_eq!(rig.read(1), expected, "{request:?}");
+            }
+        }
+    });
+}
+
+/// A round trip takes 3 ms, and a field expires in each millisecond.
+#[test]
+fn a_pipeline_waits_only_once_for_a_hash_whose_fields_keep_expiring() {
+    let rig = &mut Rig::new();
+    for ms in 1..100 {
+        rig.ask(&format!("HSETEX h PX {ms} FIELDS 1 f{ms} 1"));
+    }
+    rig.wait_ms(1);
+    answer_and_wait(rig, 3);
+    rig.send(1, "HSET h a 1;HLEN h;HEXPIRE h 0 FIELDS 1 a;HEXISTS h a");
+    assert_eq!(rig.read(1), "");
+    answer_and_wait(rig, 3);
+    assert_eq!(rig.read(1), ":1 :96 *1 :2 :0");
 }
 
 #[test]

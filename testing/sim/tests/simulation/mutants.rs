@@ -164,6 +164,12 @@ fn script(mutant: Mutant) -> Option<Script> {
         LifetimeFromLowerBound => crate::slow_time::pause_is_hidden_behind_slow_answers,
         ReportsTakeNoTime => crate::slow_time::heirs_of_a_lone_keeper_report_slowly,
         FoundOnSlowReports => crate::slow_time::first_reports_are_slow,
+        ExpiryUnconfirmed => {
+            return Some((
+                steady_time::with_long_leases,
+                steady_time::clock_leaps_after_the_jurors_have_answered,
+            ));
+        }
         KeepOwnTime => steady_time::clock_of_the_master_leaps,
         FirstClockDecides => steady_time::two_clocks_leap_and_answer_first,
         ForgetAnchors => crate::clock_steps::every_process_restarts_with_a_fast_clock,

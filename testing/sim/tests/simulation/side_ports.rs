@@ -275,3 +275,27 @@ pub fn heir_has_yet_to_replay(world: &mut World) {
     assert!(matches!(reply, Some(Reply::Bulk(_))), "{reply:?}");
     assert!(Mark::ServedWhileRestoring.hits() > restoring);
 }
+
+/// The leap is too short to end the lease.
+#[test]
+fn a_read_at_a_side_port_finds_no_key_expired_by_a_clock_that_has_leapt() {
+    for (write, read) in [
+        ("SET @:brief 1 PX 200", "GET @:brief"),
+        ("HSETEX @:brief PX 200 FIELDS 1 f 1", "HGET @:brief f"),
+    ] {
+        play_with(setup, |world| {
+            let subject = settled_subject(world);
+            let (reader, end) = (Reader::new(world, subject), world.now + MS * 200);
+            reader.ask(world, write);
+            world.run_for(MS * 160);
+            reader.warm_up(world, read);
+            while world.now + MS * 25 < end {
+                reader.ask(world, read);
+            }
+            world.leap_clock(subject.master, MS * 30);
+            for _ in 0..2 {
+                assert!(matches!(reader.ask(world, read), Some(Reply::Bulk(_))));
+            }
+        });
+    }
+}

@@ -6,7 +6,7 @@ use crate::clock_stage::{
     is_reading, is_steady, level_8, set_expiring, stray,
 };
 use crate::races::{expiring_key_on_three_machines, setup};
-use crate::stage::{FOREVER, SECOND, Stage, Subject, play, play_with};
+use crate::stage::{FOREVER, SECOND, Stage, Subject, play, play_with, without_spares};
 use scatterback_sim::clients::{Command, Reply, Request};
 use scatterback_sim::upgrade::Builds;
 use scatterback_sim::world::Id;
@@ -398,6 +398,31 @@ fn nor_does_a_short_leap_let_a_sweep_or_a_write_take_a_key_for_expired() {
             }
         });
     }
+}
+
+pub fn with_long_leases(seed: u64) -> Setup {
+    without_spares(Setup::plain(seed, 6))
+}
+
+/// A request is confirmed while it waits behind a blocked one. The leap ends that wait, but not the lease.
+pub fn clock_leaps_after_the_jurors_have_answered(world: &mut World) {
+    let Subject { key, master, .. } = expiring_subject(world);
+    let name = &world.workload.keys[key].name;
+    let name = format!("{{{}}}other", name.split(['{', '}']).nth(1).unwrap_or(name));
+    let client = world.listen(master, &format!("SET {name} 1 PX 100"));
+    world.say(client, &format!("BLPOP {name}s 0.1"));
+    world.say(client, &format!("INCR {name}"));
+    world.run_for(MS * 20);
+    world.leap_clock(master, MS * 120);
+    world.run_for(SECOND / 2);
+    if world.heard(client).last() != Some(&Reply::Integer(2)) {
+        Promise::RightAnswers.fail(format!("{:?}", world.heard(client)));
+    }
+}
+
+#[test]
+fn nor_does_a_leap_between_the_jurors_answer_and_the_request_that_it_confirms() {
+    play_with(with_long_leases, clock_leaps_after_the_jurors_have_answered);
 }
 
 #[test]

@@ -343,3 +343,24 @@ fn read_after_expiry(world: &mut World, meanwhile: fn(&mut World, Subject)) {
     let number = reader.send(world);
     assert_eq!(reader.reply(world, number), Some(Reply::Nil));
 }
+
+#[test]
+fn a_witnessed_read_deletes_no_key_by_a_clock_that_has_leapt() {
+    play_with(roomy, clock_leaps_past_a_deadline);
+}
+
+pub fn clock_leaps_past_a_deadline(world: &mut World) {
+    let subject @ Subject { master, .. } = settled_subject(world);
+    let mut reader = Reader::new(world, subject, Canvass::default());
+    reader.turn_to(world, "HSETEX @ PX 80 FIELDS 1 f 1", "HGET @ f");
+    world.freeze(master, FOREVER);
+    let number = reader.send(world);
+    world.run_for(MS / 4);
+    world.leap_clock(master, MS * 70);
+    let first = reader.reply(world, number);
+    world.run_for(MS * 10);
+    let number = reader.send(world);
+    if [first, reader.reply(world, number)].contains(&Some(Reply::Nil)) {
+        Promise::RightAnswers.fail("a witnessed read deleted a key before its time");
+    }
+}
