@@ -57,6 +57,7 @@ impl Active {
         let what = "Became the active coordinator";
         event_log.note(what, Severity::Routine, &turn.config.name, turn.wall_ms);
         event_log.observe(store.committed(), store.current_write(), turn.wall_ms);
+        let probation = feature_level::Probation::new(store.committed(), turn);
         let mut active = Active {
             store,
             is_store_slow: false,
@@ -75,7 +76,7 @@ impl Active {
             standbys: Standbys::default(),
             functions: Registrar::default(),
             timekeeper: Timekeeper::default(),
-            probation: feature_level::Probation::new(turn.now),
+            probation,
         };
         active.committed(turn);
         active

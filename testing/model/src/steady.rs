@@ -278,6 +278,7 @@ impl Restart {
                 at,
                 slack: None,
             })),
+            probation: None,
         };
         let evidence = Evidence {
             record: &record,

@@ -3,12 +3,15 @@
 //! A consent is good for one decision, and only for what the operator was shown.
 
 use crate::Turn;
-use crate::store::{Change, End, Store};
+use crate::membership::Detector;
+use crate::store::{Change, End, State, Store};
 use scatterback_protocol::admin::Consent;
+use scatterback_protocol::clocks::TOLERANCE_MS;
 use scatterback_protocol::losses::Wound;
 use scatterback_protocol::map::MapChange;
 use scatterback_protocol::message::ToMaster;
 use scatterback_protocol::segment::Digest;
+use scatterback_protocol::steady::{ANCHORS_RENEWED, median};
 use scatterback_protocol::{Addr, LogId, Retry, SegmentId};
 use std::time::Duration;
 
@@ -24,6 +27,24 @@ pub struct Loss {
     /// The highest floor in the digests of the later heads, if there are any.
     floor: Option<SegmentId>,
     announcement: Retry,
+}
+
+/// The date up to which lost requests may have been sent. Too early a one would let a `ONCE` run twice, so clocks that are
+/// behind the date that the cluster has had do not set it.
+pub fn date_ms(state: &State, detector: &Detector, own_ms: u64) -> u64 {
+    let reports = Vec::from_iter(state.map.up().filter_map(|it| detector.health(it.id)));
+    let dates = reports.iter().map(|it| it.cluster_ms()).chain([own_ms]);
+    let mut dates = Vec::from_iter(dates);
+    dates.sort_unstable();
+    let by_clocks = dates[dates.len() / 2];
+    let kept = (reports.iter()).filter(|it| it.clocks.is_some_and(|it| it.kept.is_some()));
+    let kept = median(kept.map(|it| it.expiry_ms() as i64)).unwrap_or(0) as u64;
+    let known = (state.map.calendar).date_max_ms(kept.max(state.time.at.ms()));
+    match known > by_clocks.saturating_add(TOLERANCE_MS) {
+        // After a reboot, the time goes on from where it was last stored.
+        true => known + ANCHORS_RENEWED.as_millis() as u64,
+        false => by_clocks.max(known),
+    }
 }
 
 /// Adds to the map's losses what the `new` end gives up beyond the `old` one, in the commit that records it. The
@@ -151,5 +172,54 @@ impl Loss {
             };
             turn.out.send(owner, news);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{self, Driver};
+    use scatterback_protocol::Steady;
+    use scatterback_protocol::health::Health;
+    use scatterback_protocol::steady::{Bounds, Calendar, Clocks, TimeRecord, Walls};
+
+    const STORED_MS: u64 = 9_000_000;
+    const HOUR_MS: u64 = 3_600_000;
+
+    /// All wall clocks show `wall_ms`, and the calendar has followed them.
+    fn dated(wall_ms: u64, steady_ms: Option<u64>) -> u64 {
+        let (mut store, at) = (testing::store(4), Steady::from_ms(STORED_MS));
+        store.propose(Change::Time(TimeRecord {
+            at,
+            ..TimeRecord::default()
+        }));
+        let lead = (wall_ms as i64 - steady_ms.unwrap_or(wall_ms) as i64) * 1_000_000;
+        let calendar =
+            Calendar::default().follow(&Walls::new([Bounds::point(lead); 4], 4), None, at);
+        store.propose(Change::Map(MapChange::Calendar(calendar)));
+        let detector = Driver::new().detector(&store, |_| Health {
+            wall_ms,
+            clocks: Some(Clocks {
+                kept: steady_ms.map(|it| (1, Steady::from_ms(it).0 as i64)),
+                ..Clocks::default()
+            }),
+            ..Health::default()
+        });
+        date_ms(store.draft(), &detector, wall_ms)
+    }
+
+    #[test]
+    fn slow_clocks_do_not_date_a_loss_before_the_requests_that_it_has_taken() {
+        let now_ms = STORED_MS + 30_000;
+        for steady_ms in [Some(now_ms), Some(STORED_MS), None] {
+            assert!(
+                dated(now_ms - HOUR_MS, steady_ms) >= now_ms,
+                "{steady_ms:?}"
+            );
+        }
+        assert_eq!(
+            [Some(now_ms), None].map(|it| dated(now_ms, it)),
+            [now_ms; 2]
+        );
     }
 }

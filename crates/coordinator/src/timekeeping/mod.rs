@@ -264,6 +264,7 @@ impl Timekeeper {
             at,
             wall_lead_ms,
             anchors,
+            probation: old.probation,
         }));
     }
 

@@ -7,7 +7,7 @@ use super::calendar::{Calendar, PACE_MAX_PPM, Walls};
 use super::{Bounds, Steady, nanos, wander};
 use crate::checksum::checksum;
 use crate::clocks::agree;
-use crate::{COPIES, LogId, Time};
+use crate::{COPIES, FeatureLevel, LogId, Time};
 use minicbor::{Decode, Encode};
 use std::time::Duration;
 
@@ -93,6 +93,10 @@ pub struct TimeRecord {
     pub wall_lead_ms: i64,
     #[n(2)]
     pub anchors: Vec<Anchor>,
+    /// For so long nothing has stood in the way of this feature level. It is kept here because a coordinator of the last
+    /// release drops it within a minute, which begins the wait anew.
+    #[n(3)]
+    pub probation: Option<(FeatureLevel, Duration)>,
 }
 
 /// A process's clocks, and when the coordinator heard of them.

@@ -101,6 +101,44 @@ fn the_level_rises_by_itself_once_no_process_has_held_it_back_for_the_stated_tim
 }
 
 #[test]
+fn the_wait_for_the_level_goes_on_under_the_next_coordinator_unless_a_rollback_has_ended_it() {
+    const PROBATION: Duration = Duration::from_secs(24);
+    for is_rolled_back in [false, true] {
+        let setup = |seed| Setup {
+            raise_level_after: Some(PROBATION),
+            old_level: FeatureLevel::HEAVY_LOADS,
+            ..mixed(seed)
+        };
+        play_with(setup, |world| {
+            // The last node holds the level back until all else is ready.
+            for id in world.everyone().rev() {
+                restart(world, id, if id == 0 { Builds::Old } else { Builds::New });
+                world.operator().demand_recovery(false);
+            }
+            world.run_for(SECOND * 2);
+            restart(world, 0, Builds::New);
+            let began = world.now;
+            let has_risen = |it: &World| it.observer.map.feature_level == HIGHEST;
+            for turn in 0..2 {
+                assert!(!world.run_until(PROBATION / 3, has_risen), "too soon");
+                if is_rolled_back && turn == 1 {
+                    restart(world, 0, Builds::Old);
+                    world.run_for(SECOND * 3);
+                    restart(world, 0, Builds::New);
+                }
+                restart(world, world.active_coordinator(), Builds::New);
+            }
+            assert!(world.run_until(PROBATION * 2, has_risen));
+            let took = world.now - began;
+            assert!(
+                took >= PROBATION && (took > PROBATION * 3 / 2) == is_rolled_back,
+                "{took:?}"
+            );
+        });
+    }
+}
+
+#[test]
 fn old_builds_stop_with_a_reason_once_the_level_is_raised() {
     play_with(mixed, |world| {
         world.operator().finish_upgrade();
