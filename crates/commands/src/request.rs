@@ -105,6 +105,8 @@ pub struct Tally {
     pub fetch: Option<Fetch>,
     /// See [`View::has_used_time`].
     pub has_used_time: bool,
+    /// See [`View::micros`].
+    pub(crate) micros: u16,
     /// It is a command that blocks if it finds nothing.
     pub may_block: bool,
     /// It has published, or it repeats a request that may have.
@@ -244,9 +246,14 @@ impl<'a> Request<'a> {
         });
         let (first_sent_ms, is_repeated) = (call.first_sent_ms, call.is_repeated);
         let (has_used_time, passed_ms) = (call.keys.has_used_time(), call.keys.passed_ms());
+        let micros = call.keys.has_used_micros.then_some(call.keys.micros);
         let (mut effects, publications) = (call.data.keys.into_effects(), call.publications);
         self.tally.work += effects.work;
         self.tally.has_used_time |= has_used_time;
+        if let Some(micros) = micros {
+            (self.tally.micros, self.shared.time_us) =
+                (micros, self.shared.time_us.saturating_add(1));
+        }
         if has_used_time && !self.host.knows_time() {
             return Err(try_again(TIME_UNKNOWN));
         }
@@ -340,6 +347,8 @@ impl<'a> Request<'a> {
         let is_map_behind = needed > 0 && self.host.map().is_none_or(|it| it.version < needed);
         self.shared.written.begin_request();
         let latest_ms = self.host.latest_ms();
+        let micros = (self.session.front.reruns.kept_micros())
+            .unwrap_or((self.shared.time_us).saturating_sub(wall_ms.saturating_mul(1000)) as u16);
         let expiry_ms = match self.session.freshness.has_waited_for_expiry(self.host) {
             true => wall_ms.min(self.shared.confirmed_ms),
             false => wall_ms,
@@ -352,7 +361,7 @@ impl<'a> Request<'a> {
         keys.level = self.shared.feature_level.unwrap_or_default();
         (keys.deadline, keys.calendar) = (self.shared.timer.deadline(), calendar);
         (keys.expiry_ms, keys.latest_ms) = (expiry_ms, latest_ms);
-        keys.hints = &self.shared.hints;
+        (keys.hints, keys.micros) = (&self.shared.hints, micros);
         Call {
             data: datatypes::Call {
                 args: self.args,

@@ -83,6 +83,9 @@ pub struct View<'a: 'log, 'log> {
     pub latest_ms: u64,
     /// The time by which it judges expiry. That is the request's, or a little earlier.
     pub expiry_ms: u64,
+    /// `TIME` shows so many microseconds more than the request's time. If it has, the next request gets a later one.
+    pub micros: u16,
+    pub has_used_micros: bool,
     /// The latest time that it has taken for past.
     passed_ms: Cell<u64>,
     has_used_time: Cell<bool>,
@@ -200,7 +203,7 @@ impl<'a, 'log> View<'a, 'log> {
         let mut it = View::of(source, home.slot, None, home.wall_ms, home.seed, home.arena);
         (it.may_tie, it.may_chunk, it.deadline) = (home.may_tie, home.may_chunk, home.deadline);
         (it.work_max, it.bytes_max, it.level) = (home.work_max, home.bytes_max, home.level);
-        (it.calendar, it.latest_ms) = (home.calendar, home.latest_ms);
+        (it.calendar, it.latest_ms, it.micros) = (home.calendar, home.latest_ms, home.micros);
         it
     }
 
@@ -249,6 +252,8 @@ impl<'a, 'log> View<'a, 'log> {
             slot,
             wall_ms,
             latest_ms: 0,
+            micros: 0,
+            has_used_micros: false,
             expiry_ms: wall_ms,
             passed_ms: Cell::new(0),
             has_used_time: Cell::new(false),

@@ -18,8 +18,10 @@ pub fn time(call: &mut Call) -> Outcome {
         true => call.keys.now_ms(),
         false => call.keys.rough_ms(),
     });
-    call.reply
-        .bulks(&[wall_ms / 1000, wall_ms % 1000 * 1000].map(|number| number.to_string()));
+    let micros = wall_ms % 1000 * 1000 + u64::from(call.keys.micros);
+    let time = [wall_ms / 1000 + micros / 1_000_000, micros % 1_000_000];
+    call.reply.bulks(&time.map(|number| number.to_string()));
+    call.keys.has_used_micros = true;
     Ok(())
 }
 

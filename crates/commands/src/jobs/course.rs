@@ -329,7 +329,7 @@ impl Job {
         let (slot, mut setting) = (self.slot.unwrap_or_default(), None);
         let outcome = request.on_slot(self.slot, |call| {
             receipts::run_once(call, id, |call| {
-                setting = Some(Setting::of(call));
+                (setting, call.keys.has_used_micros) = (Some(Setting::of(call)), true);
                 Err(Stop::Held(slot, Cause::OwnJob))
             })
         });

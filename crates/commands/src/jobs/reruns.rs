@@ -25,8 +25,8 @@ pub struct Reruns {
     setbacks: u8,
     /// Those that have met a trade, although one had just let go of keys in the slot.
     locked_out: u8,
-    /// The time of all further runs, with when it was read and the log's last entry by then.
-    kept: Option<Box<(Clock, Seq)>>,
+    /// The time of all further runs, with when it was read, the log's last entry by then, and its microseconds.
+    kept: Option<Box<(Clock, Seq, u16)>>,
 }
 
 impl Reruns {
@@ -43,6 +43,11 @@ impl Reruns {
     /// When the time that it keeps was read.
     pub(crate) fn kept_since(&self) -> Option<Time> {
         self.kept.as_ref().map(|it| it.0.now)
+    }
+
+    #[inline]
+    pub(crate) fn kept_micros(&self) -> Option<u16> {
+        self.kept.as_ref().map(|it| it.2)
     }
 
     /// The log's last entry by then.
@@ -113,7 +118,11 @@ pub(super) fn note(request: &mut Request, task: Task, stop: Stop) -> Stop {
         && session.front.reruns.kept.is_none()
         && session.freshness.confirm_beforehand(request.host)
     {
-        session.front.reruns.kept = Some(Box::new((request.clock, request.host.log().last_seq())));
+        session.front.reruns.kept = Some(Box::new((
+            request.clock,
+            request.host.log().last_seq(),
+            request.tally.micros,
+        )));
     }
     match session.is_shared && session.front.reruns.has_come_far() {
         true => refused(ALONE),

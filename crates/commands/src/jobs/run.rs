@@ -63,6 +63,7 @@ pub struct Setting {
     level: FeatureLevel,
     calendar: Calendar,
     latest_ms: u64,
+    micros: u16,
     resp3: bool,
 }
 
@@ -116,6 +117,7 @@ impl Setting {
             level: call.keys.level,
             calendar: call.keys.calendar,
             latest_ms: call.keys.latest_ms,
+            micros: call.keys.micros,
             resp3: call.reply.resp3,
         }
     }
@@ -130,6 +132,7 @@ impl Brief {
         (keys.may_tie, keys.bytes_max) = (setting.may_tie, self.bytes_max);
         (keys.may_chunk, keys.level) = (setting.may_chunk, setting.level);
         (keys.calendar, keys.latest_ms) = (setting.calendar, setting.latest_ms);
+        keys.micros = setting.micros;
         let mut reply = Reply::of_at_most(self.reply_bytes_max);
         reply.resp3 = setting.resp3;
         let (mut stats, mut named) = (Stats::default(), Named::default());

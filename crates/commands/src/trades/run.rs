@@ -117,6 +117,7 @@ impl Run {
         let outcome = outcome.and_then(|()| keys.charge(0));
         call.keys.count_work(keys.work());
         call.keys.count_use_of_time(keys.has_used_time());
+        call.keys.has_used_micros |= keys.has_used_micros;
         let (reply, has_overflowed) = (call.reply.written().to_vec(), call.reply.overflowed());
         call.reply.rewind(0);
         // The next run has them all from its start, with their marks and ids.

@@ -261,3 +261,18 @@ fn once_goes_by_the_date() {
         assert!(send(rig, 1, now_ms).starts_with(reply));
     }
 }
+
+/// A rate limiter names each call after its time. All of these run in one turn.
+#[test]
+fn no_two_requests_are_shown_the_same_microsecond() {
+    let rig = &mut Rig::new();
+    let script = "local now = redis.call('TIME') \
+        return redis.call('ZADD', KEYS[1], 0, now[1] .. '.' .. now[2])";
+    rig.send_bytes(1, &encode(&["EVAL", script, "1", "calls"]).repeat(50));
+    rig.save();
+    assert_eq!(rig.read(1), [":1"; 50].join(" "));
+    rig.wait_ms(1);
+    rig.clock.now = rig.clock.now + Duration::from_micros(250);
+    let time = rig.ask("TIME");
+    assert!(time.ends_with("250"), "{time}");
+}

@@ -425,7 +425,7 @@ fn a_long_script_sees_no_time_before_the_write_of_a_key_that_it_comes_to_late() 
     for (ending, runs) in [
         ("return redis.call('PTTL', '{b}0') - 60000", 2),
         (
-            "return redis.call('PTTL', '{b}' .. redis.call('TIME')[2] / 1000 % 16) - 60000",
+            "return redis.call('PTTL', '{b}' .. math.floor(redis.call('TIME')[2] / 1000) % 16) - 60000",
             3,
         ),
         (
