@@ -83,8 +83,9 @@ pub struct View<'a: 'log, 'log> {
     pub latest_ms: u64,
     /// The time by which it judges expiry. That is the request's, or a little earlier.
     pub expiry_ms: u64,
-    /// `TIME` shows so many microseconds more than the request's time. If it has, the next request gets a later one.
+    /// `TIME` shows so many microseconds more than the request's time.
     pub micros: u16,
+    /// It has, so the next request gets a later one.
     pub has_used_micros: bool,
     /// The latest time that it has taken for past.
     passed_ms: Cell<u64>,
@@ -750,34 +751,6 @@ impl<'a, 'log> View<'a, 'log> {
             Source::Loan(loan) => loan.0.terms.assignment,
             Source::Borrowed(_) => None,
         }
-    }
-
-    /// Whether a key with this time of expiry has expired.
-    pub fn is_past(&self, expires_at_ms: Option<u64>) -> bool {
-        let end_ms = expires_at_ms.map(|at| self.calendar.end_ms(at));
-        let passed_ms = end_ms.filter(|&it| it <= self.expiry_ms);
-        passed_ms.inspect(|&it| self.take_for_past(it)).is_some()
-    }
-
-    /// The deadline for a date that the client has named.
-    pub fn deadline_at(&self, date_ms: u64) -> u64 {
-        self.calendar.deadline_at(date_ms, self.wall_ms, self.level)
-    }
-
-    /// The date from which lifetimes count (rule: clocks-are-outvoted).
-    pub fn origin_ms(&self) -> u64 {
-        self.calendar.date_ms(self.now_ms().max(self.latest_ms))
-    }
-
-    /// The time of the request, in milliseconds.
-    pub fn now_ms(&self) -> u64 {
-        self.has_used_time.set(true);
-        self.wall_ms
-    }
-
-    /// The same where a wrong time does no harm.
-    pub fn rough_ms(&self) -> u64 {
-        self.wall_ms
     }
 
     /// The longest value that one entry of the log may have.

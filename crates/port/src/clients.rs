@@ -28,6 +28,7 @@ use scatterback_commands::session::{Origin, Session, Stage};
 use scatterback_commands::shared::{Census, Config, Shared};
 use scatterback_commands::sweeper::{self, Sweeper};
 use scatterback_commands::trades;
+use scatterback_keyspace::outcome::Cause;
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::door::{Read, Sighting, Visitor};
 use scatterback_protocol::machine::{ClientId, ClientPort};

@@ -1,4 +1,4 @@
-//! What is done with a view's writes once its commands have run.
+//! A view's time, and what is done with its writes once its commands have run.
 
 use super::{AWAITED_MAX, Effects, LOOKUP_WORK, Source, Summary, TIED_IN_LOG_MAX, View};
 use crate::outcome::{Cause, Outcome, Stop, too_large};
@@ -18,6 +18,34 @@ impl<'a> View<'a, '_> {
     /// How many fields of hashes the request has found expired.
     pub fn expired_fields(&self) -> u64 {
         self.effects.expired_fields
+    }
+
+    /// Whether a key with this time of expiry has expired.
+    pub fn is_past(&self, expires_at_ms: Option<u64>) -> bool {
+        let end_ms = expires_at_ms.map(|at| self.calendar.end_ms(at));
+        let passed_ms = end_ms.filter(|&it| it <= self.expiry_ms);
+        passed_ms.inspect(|&it| self.take_for_past(it)).is_some()
+    }
+
+    /// The deadline for a date that the client has named.
+    pub fn deadline_at(&self, date_ms: u64) -> u64 {
+        self.calendar.deadline_at(date_ms, self.wall_ms, self.level)
+    }
+
+    /// The date from which lifetimes count (rule: clocks-are-outvoted).
+    pub fn origin_ms(&self) -> u64 {
+        self.calendar.date_ms(self.now_ms().max(self.latest_ms))
+    }
+
+    /// The time of the request, in milliseconds.
+    pub fn now_ms(&self) -> u64 {
+        self.has_used_time.set(true);
+        self.wall_ms
+    }
+
+    /// The same where a wrong time does no harm.
+    pub fn rough_ms(&self) -> u64 {
+        self.wall_ms
     }
 
     /// Whether the request has read the time, or found that one has passed. To take a key for alive
