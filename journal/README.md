@@ -148,6 +148,7 @@ master's keys waited until its whole log had been replayed.
 - [scars.md](scars.md): keeping what the key directory knows, so that accepting a loss changes no answer
 - [beyond-the-fault-model.md](beyond-the-fault-model.md): what no design can prevent, with two histories for each
 - [dated-deadlines.md](dated-deadlines.md): deadlines that stay dates when the cluster's date steps
+- [two-bounds.md](two-bounds.md): the steady time as two bounds, so that no delay ends a key early
 - [one-clock.md](one-clock.md): one steady time for lifetimes and the dates of writes, which no wall clock can step
 - [nobody-tells-the-time.md](nobody-tells-the-time.md): how each node works out the cluster's time, and why machines that are down keep their votes
 - [expiry-watermark.md](expiry-watermark.md): how a key expires while writes are refused

@@ -17,7 +17,7 @@ Whatever stands in the way starts the timer again: a node that lacks the level, 
 does not consent. A standby of 0.5.0 sends no consent, and nor does one with `raise-level-after = "never"`. So one
 coordinator is enough to hold the level, and every doubt errs towards waiting.
 
-Two limits remain. A change of the active coordinator starts the day again, so a cluster that restarts daily still needs the
+(The first of the following limits is [gone since 0.7.0](bugs/probation-starts-again.md).) Two limits remain. A change of the active coordinator starts the day again, so a cluster that restarts daily still needs the
 command. And an old standby that is down for the whole day does not hold the level: it stops when it returns, and says why.
 
 ## Running only at level 8 and above

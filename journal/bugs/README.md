@@ -94,12 +94,18 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 
 ## Fixed
 
+- [era-from-a-slow-answer](era-from-a-slow-answer.md): One slow answer began an era tens of milliseconds ahead
+- [first-era-from-a-few](first-era-from-a-few.md): A new cluster took its date from one wrong clock
+- [leap-after-the-jurors](leap-after-the-jurors.md): A master's leap after its jurors' answer ended a lifetime early
+- [minority-sets-the-pace](minority-sets-the-pace.md): A minority of fast clocks took the date ahead while right machines were down
 - [pause-returns-early](pause-returns-early.md): A test went on before its paused node had stopped
 - [keeper-holds-ports](keeper-holds-ports.md): A keeper that started late still had its node's ports
 - [late-answers-bar-datagrams](late-answers-bar-datagrams.md): Late answers passed for lost datagrams
 - [many-counts](many-counts.md): Counting the subscribers of many channels killed nodes, or never ended
 - [mass-close](mass-close.md): A crowd that closed together got its node declared dead
 - [message-copied-for-each](message-copied-for-each.md): One message took a proxy to 28 times its limit on memory
+- [probation-starts-again](probation-starts-again.md): The day before the feature level rises began again with each coordinator
+- [stall-leaps-the-time](stall-leaps-the-time.md): A coordinator's stall set the cluster's time ahead by seconds
 - [stranger-holds-writes](stranger-holds-writes.md): Wrong logins slowed every write at a proxy
 - [abandoned-head-kept](abandoned-head-kept.md): A backup whose disk had hung kept the file of an empty head
 - [stale-follower-wipes-cluster](stale-follower-wipes-cluster.md): A `follow` that had stalled through a switch wiped the cluster
@@ -363,6 +369,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [syncs-starve-copies](syncs-starve-copies.md): With `--durability memory`, the syncs of heads starved the cleaner, and writes waited for seconds
 - [third-link-loses-messages](third-link-loses-messages.md): A cut link to a third node lost a channel's messages
 - [three-silent-nodes](three-silent-nodes.md): A login at the proxy took seconds if three nodes of its map were silent
+- [time-without-microseconds](time-without-microseconds.md): `TIME` showed whole milliseconds, so a rate limiter admitted ten times its limit
 - [timed-script-half-applied](timed-script-half-applied.md): A script that read the time kept its debit and failed its credit
 - [timeout-used-up](timeout-used-up.md): A command that was pipelined behind a long blocking pop got no retries
 - [tls-evicted-client-crash](tls-evicted-client-crash.md): A read-only client over TLS could make a node abort

@@ -10,7 +10,7 @@ use scatterback_protocol::stamp::Stamp;
 use std::time::Duration;
 
 /// It takes some 20 steps.
-const SPIN: &str = "for i = 1, 2e6 do end";
+pub const SPIN: &str = "for i = 1, 2e6 do end";
 const JOB_BYTES: usize = 256 << 20;
 
 pub fn rig() -> Rig {

@@ -47,6 +47,10 @@ pub struct Scripted {
     pub steady_offset: i64,
     pub lacks_steady_clock: bool,
     pub knows_time_since: Option<Time>,
+    /// The last ticket that the jurors have answered. None if they answer each at once.
+    pub confirmed_at: Option<Time>,
+    /// The ticket for new input.
+    ticket: Time,
     pub requests: u64,
     /// How often it has been asked about a slot.
     pub accesses: std::cell::Cell<usize>,
@@ -119,6 +123,8 @@ impl Rig {
             steady_offset: 0,
             lacks_steady_clock: false,
             knows_time_since: Some(Time(0)),
+            confirmed_at: None,
+            ticket: Time(0),
             requests: 0,
             accesses: Default::default(),
             disk_rate: 0,
@@ -202,6 +208,7 @@ impl Rig {
     /// Returns when the port wants the next.
     pub fn turn(&mut self) -> Time {
         self.clients.note_poll(self.clock.now);
+        self.host.ticket = (self.host.confirmed_at).map_or(Time(0), |_| self.clock.now);
         let mut wake = self.clients.serve(self.clock, &mut self.host);
         if let Some(map) = &self.host.map {
             wake = wake.min(self.clients.tell(&mut Peers {
@@ -483,6 +490,14 @@ impl Host for Scripted {
 
     fn inherited_until(&self) -> Time {
         self.inherited_until
+    }
+
+    fn next_ticket(&self) -> Time {
+        self.ticket
+    }
+
+    fn confirmed_at(&self) -> Time {
+        self.confirmed_at.unwrap_or(Time::NEVER)
     }
 
     fn knows_time_since(&self) -> Option<Time> {

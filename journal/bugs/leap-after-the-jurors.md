@@ -1,0 +1,23 @@
+# A master's leap after its jurors' answer ended a lifetime early
+
+**State:** fixed in 0.7.0.
+
+**Found by** a review of what release 0.6.0 had weakened. Its manual named this as an exception, and the test of a leap under a witnessed read had been deleted with its guard.
+
+**How it showed.** A request was confirmed as of its arrival, but ran by the time of its turn. Behind a blocked request those are far apart, and a witnessed read is not confirmed by its master at all. A leap that ends the lease shows first, so the harm was at most 40 ms, or 250 ms without spares.
+
+**Fix.** A view notes the latest deadline that it has taken for past. If that is later than the last confirmation, the request waits for the next, once, and then judges expiry by the confirmed time. The sweeps already did.
+[We had thought](../lagging-masters.md#lifetimes) that the whole request would have to run by that time.
+
+| option | against |
+|---|---|
+| Run each request by the time of its confirmation. | `SET k 1 PX 100`, `BLPOP q 1` and `GET k` in one pipeline would find the key. |
+| Hold a request until every deadline that it finds passed is confirmed. | In a hash with a deadline in each millisecond, the next has passed by then. |
+| Hold it once, and keep its first time. | Any write outdates that time, so a hot hash takes one write in each round trip. |
+
+A lifetime of 0 is now a deadline that has always passed, and `SCAN` leaves out only what its look-up has found gone.
+
+**Cost.** A request waits one more round trip if a key that it reads has expired since the last confirmation.
+
+**Tests.** `nor_does_a_leap_between_the_jurors_answer_and_the_request_that_it_confirms` and `nothing_expires_until_the_jurors_have_confirmed_a_time_after_its_deadline` (mutant `ExpiryUnconfirmed`).
+`a_witnessed_read_deletes_no_key_by_a_clock_that_has_leapt` is back as it was, and `a_read_at_a_side_port_finds_no_key_expired_by_a_clock_that_has_leapt` is new.

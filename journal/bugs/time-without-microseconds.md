@@ -1,0 +1,13 @@
+# `TIME` showed whole milliseconds, so a rate limiter admitted ten times its limit
+
+**State:** fixed in 0.7.0.
+
+**Found by** an independent test of 88878fe3 (`convoys/time_has_no_microseconds`).
+
+**How it showed.** A script noted each call in a sorted set, under the microsecond that `TIME` gave it. Calls of one millisecond became one member.
+
+**Cause.** Commands had the time in milliseconds. A finer clock would not have been enough, since a turn reads it once and runs hundreds of scripts.
+
+**Fix.** Each turn begins at the steady time's microsecond, and a request that was shown it moves it on by one. A job takes one when it starts. A script that keeps its time through reruns keeps its microsecond too, or it would never find the keys that it names after it.
+
+**Test.** `no_two_requests_are_shown_the_same_microsecond`. One script in `a_long_script_sees_no_time_before_the_write_of_a_key_that_it_comes_to_late` divided the microseconds by 1,000, and now rounds that down.
