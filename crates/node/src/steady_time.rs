@@ -371,7 +371,7 @@ impl SteadyTime {
         // The few that a node still hears may be drifting away with it, so they narrow nothing.
         let is_firm = tally.middle().is_some_and(|it| it == middle);
         let is_in_doubt = self.doubt.is_some();
-        let next = |known: Bounds| {
+        let next = |known: Bounds, middle: Bounds| {
             let is_within = |it| known.widened(it).shared_with(middle).is_some();
             // What earlier rounds have shown holds no more if the clock may have stood still or leapt since.
             match (is_in_doubt || is_firm && !is_within(STEP_MIN), is_firm) {
@@ -384,11 +384,13 @@ impl SteadyTime {
             }
         };
         let before = before.unwrap_or(*clock);
-        match next(before.bounds(now)) {
+        // The answers may be as old as the round.
+        let drifted = self.panel.round_age(now) * self.crystal.ppm() / 1_000_000;
+        match next(before.bounds(now), middle.widened(drifted)) {
             Some(bounds) => clock.prove(bounds, now, self.crystal.ppm()),
             None => clock.keep_proof(before),
         }
-        self.checked = (next(self.checked).unwrap_or(self.checked)).with(clock.offset());
+        self.checked = (next(self.checked, middle).unwrap_or(self.checked)).with(clock.offset());
         if Mutant::MiddleOfSlowAnswers.is_on() || Mutant::KeepOwnTime.is_on() {
             self.checked = Bounds::point(clock.offset());
         }
