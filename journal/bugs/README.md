@@ -98,6 +98,8 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [first-era-from-a-few](first-era-from-a-few.md): A new cluster took its date from one wrong clock
 - [leap-after-the-jurors](leap-after-the-jurors.md): A master's leap after its jurors' answer ended a lifetime early
 - [minority-sets-the-pace](minority-sets-the-pace.md): A minority of fast clocks took the date ahead while right machines were down
+- [convoy-word](convoy-word.md): A script ran six times if its own error began with `CONVOY`
+- [comma-in-a-time](comma-in-a-time.md): `60,000ms` was read as 60 ms
 - [large-trade-never-ends](large-trade-never-ends.md): A large request across slots never ended on a busy machine
 - [only-room-is-shunned](only-room-is-shunned.md): Slots waited although a shunned node had room for them
 - [rate-read-from-excerpt](rate-read-from-excerpt.md): `CONFIG SET disk-rate` read only the start of its value
