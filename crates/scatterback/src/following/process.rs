@@ -3,8 +3,8 @@
 use super::duties::{Duties, End};
 use super::fence::Fences;
 use super::masters::Masters;
-use super::position::LEFT_BEHIND;
-use super::requests::{Answer, Counts, QUICK_LOOK, Request};
+use super::position::{IN_DOUBT, LEFT_BEHIND};
+use super::requests::{Answer, BEAT, Counts, QUICK_LOOK, Request, Task};
 use super::{Flags, Follower, doubts, libraries};
 use crate::copying::deadlines::{Retiming, retime_all};
 use crate::copying::{Store, Writer, record};
@@ -29,6 +29,8 @@ struct Process<'p> {
     stage: Option<Stage>,
     writer: Option<Writer>,
     end: Option<End>,
+    /// The request by which the last switch has failed.
+    failed: Option<Request>,
 }
 
 pub async fn run(flags: &Flags, target: &Store, receivers: Handle) -> anyhow::Result<()> {
@@ -52,6 +54,7 @@ pub async fn run(flags: &Flags, target: &Store, receivers: Handle) -> anyhow::Re
         stage: None,
         writer: None,
         end: None,
+        failed: None,
     };
     let mut result = Ok(());
     while process.machine.step() != Step::End {
@@ -90,10 +93,11 @@ impl Process<'_> {
             Step::Strike => self.fences.strike(owner).await?,
             Step::Claim => {
                 let (replaces, unused) = (self.flags.replace, std::mem::take(&mut self.unused));
-                self.writer = Some(Writer::open(target.clone(), claim, replaces, &unused).await?);
+                let open = Writer::open(target.clone(), claim, replaces, &unused);
+                self.writer = Some(self.showing("claiming its slots", open).await?);
                 libraries::shut_out_earlier_attempts(target).await?;
             }
-            Step::Undo => self.undo().await?,
+            Step::Undo => self.showing("undoing a switch", self.undo()).await?,
             Step::Follow => return self.follow().await,
             Step::Dial | Step::Pause | Step::Fence | Step::Prove => unreachable!("they are duties"),
             Step::Stop => self.stop().await?,
@@ -109,6 +113,35 @@ impl Process<'_> {
             Step::End => {}
         }
         Ok(Outcome::Done)
+    }
+
+    /// Tells the author of a request that it will be served after this work.
+    async fn showing<T>(
+        &self,
+        note: &str,
+        work: impl Future<Output = anyhow::Result<T>>,
+    ) -> anyhow::Result<T> {
+        let beat = async {
+            let mut beats = 0;
+            loop {
+                beats += 1;
+                sleep(BEAT).await;
+                let request = Request::read(self.target).await?;
+                let is_new = |it: &Request| {
+                    it.slots.overlaps(self.claim.slots)
+                        && matches!(it.task, Task::Compare | Task::Prepare)
+                };
+                if let Some(request) = request.filter(is_new) {
+                    request
+                        .answer(self.target, self.claim, Answer::Working(beats, note.into()))
+                        .await?;
+                }
+            }
+        };
+        tokio::select! {
+            done = work => done,
+            error = beat => error,
+        }
     }
 
     fn writer(&self) -> &Writer {
@@ -145,8 +178,9 @@ impl Process<'_> {
         let record = record::edit(self.target, claim, Edit::Take { before, promotes }).await?;
         (self.claim, self.stage) = (claim, record.stage(claim.slots)?);
         if let Some(End::GivenUp(Some(request), why)) = self.end.take() {
+            self.failed = Some(request);
             request
-                .answer(self.target, claim.slots, Answer::Failed(why))
+                .answer(self.target, claim, Answer::Failed(why))
                 .await?;
         }
         Ok(Outcome::Taken(self.stage))
@@ -160,7 +194,7 @@ impl Process<'_> {
         self.end = Some(tokio::select! {
             Err(error) = masters.follow() => Err(error),
             Err(error) = doubts::mend(&masters) => Err(error),
-            end = Duties::serve(&masters, &mut self.machine, &mut self.fences) => end,
+            end = Duties::serve(&masters, &mut self.machine, &mut self.fences, self.failed) => end,
         }?);
         let Some(End::GivenUp(_, why)) = &self.end else {
             return Ok(Outcome::Done);
@@ -181,7 +215,7 @@ impl Process<'_> {
             .edit(Edit::Stage(Some(Stage::Stopped { until_ms, attempt })))
             .await?;
         let done = Answer::Done(Counts::default());
-        request.answer(self.target, writer.slots(), done).await?;
+        request.answer(self.target, writer.claim(), done).await?;
         while Request::read(self.target).await? == Some(request) {
             sleep(QUICK_LOOK).await;
         }
@@ -260,6 +294,17 @@ impl Process<'_> {
         if !behind.is_empty() {
             tracing::warn!(
                 "the slots {behind} lack the source's writes since they began to migrate, or since `scatterback follow` stopped at a command"
+            );
+        }
+        let doubtful = runs_text(
+            writer
+                .slots()
+                .iter()
+                .filter(|&it| writer.position(it).ends_with(IN_DOUBT)),
+        );
+        if !doubtful.is_empty() {
+            tracing::warn!(
+                "in the slots {doubtful}, the last results of sorts, searches or renewals of fields may not be the source's"
             );
         }
         writer.edit(Edit::Stage(Some(Stage::Promoting))).await?;

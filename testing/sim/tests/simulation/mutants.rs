@@ -6,7 +6,7 @@ use crate::{
     circles, clocks, commits, convoys, cuts, dates, ends, events, exits, functions, handovers,
     hidden_pauses, jobs, juries, late, limits, losses, messages, old_stores, on_demand, pulses,
     racks, room, salvage, scars, second_ends, side_ports, steady_time, stranded, torn, trades,
-    witnesses, woken,
+    verdicts, witnesses, woken,
 };
 use scatterback_probes::Mutant;
 use scatterback_sim::{Failure, Promise, Setup, Sweep, World, run_seed};
@@ -49,6 +49,13 @@ fn script(mutant: Mutant) -> Option<Script> {
         LostScarIsForgotten => return Some((scars::setup, scars::scar_is_lost)),
         TidyUnderScar => return Some((scars::setup, scars::decision_is_lost)),
         LostVerdictIsAbort => return Some((scars::setup, scars::verdict_is_lost)),
+        LostVerdictLeavesNoScar => return Some((verdicts::setup, verdicts::keys_are_in_doubt)),
+        EndedScarSparesReceipts => {
+            return Some((scars::setup, scars::fast_clock_asks_after_the_ending));
+        }
+        EndedScarSparesVerdicts => {
+            return Some((verdicts::setup, verdicts::home_ends_its_scars_first));
+        }
         LostReceiptIsAbsent => {
             return Some((scars::setup, scars::receipt_from_a_fast_clock_is_lost));
         }
@@ -160,6 +167,16 @@ fn script(mutant: Mutant) -> Option<Script> {
         ReviveSpentDates => steady_time::date_passes_unwritten_and_the_clocks_step_back,
         IgnoreExpiryWatermark => steady_time::key_expires_unwritten_and_the_time_goes_back,
         DeadlineUnconfirmed | IgnoreJurors => clocks::master_wakes_to_a_write_with_a_lifetime,
+        MiddleOfSlowAnswers => crate::slow_time::founder_is_slow_to_hear,
+        LifetimeFromLowerBound => crate::slow_time::pause_is_hidden_behind_slow_answers,
+        ReportsTakeNoTime => crate::slow_time::heirs_of_a_lone_keeper_report_slowly,
+        FoundOnSlowReports => crate::slow_time::first_reports_are_slow,
+        ExpiryUnconfirmed => {
+            return Some((
+                steady_time::with_long_leases,
+                steady_time::clock_leaps_after_the_jurors_have_answered,
+            ));
+        }
         KeepOwnTime => steady_time::clock_of_the_master_leaps,
         FirstClockDecides => steady_time::two_clocks_leap_and_answer_first,
         ForgetAnchors => crate::clock_steps::every_process_restarts_with_a_fast_clock,
