@@ -40,6 +40,8 @@ Some seeds then run a second scenario, in a cluster of its own ([`sequels.rs`](.
   without them.
 - **Every node is 85 to 90% full**, in 1 seed of 25, among 12 or 16 nodes. A storm follows, or one node dies for good.
   Among 12 nodes with large slots, the limit on growth can stop the filling earlier (rule: room-for-failures).
+- **The disks have no room for a second copy of everything**, in 1 seed of 50. Heirs die in the middle of their copies, and
+  every dead log must then be freed ([dead-logs-take-turns.md](dead-logs-take-turns.md)).
 - **The machines are in two to six racks**, in 2 seeds of 25. A storm also kills, unplugs and cuts off whole racks. Then
   one rack is gone for good, and every key must be read within 10 failure timeouts ([racks.md](racks.md)).
 

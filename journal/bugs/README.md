@@ -16,6 +16,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [confirmed-message-dies](confirmed-message-dies.md): A confirmed message died with its publisher's node
 - [crash-during-drain](crash-during-drain.md): A crash during a drain stops writes, with four machines up
 - [cut-link-to-coordinator](cut-link-to-coordinator.md): One cut link to the coordinator filled the disks, stranded a master, or kept a crash from being recovered
+- [dead-logs-wedge-the-disks](dead-logs-wedge-the-disks.md): Dead logs filled the disks, and writes stopped, in one case for good
 - [documents-disagree](documents-disagree.md): The documents disagreed in 18 places
 - [ends-needlessly-unproven](ends-needlessly-unproven.md): In three cases a log's end stayed unproven although the disks showed it
 - [failing-member-takes-every-turn](failing-member-takes-every-turn.md): A member of the store with a full disk kept sound ones out
@@ -94,6 +95,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 
 ## Fixed
 
+- [writes-wait-for-replayed-garbage](writes-wait-for-replayed-garbage.md): A nearly full heir's writes waited for its copies
 - [large-trade-never-ends](large-trade-never-ends.md): A large request across slots never ended on a busy machine
 - [only-room-is-shunned](only-room-is-shunned.md): Slots waited although a shunned node had room for them
 - [rate-read-from-excerpt](rate-read-from-excerpt.md): `CONFIG SET disk-rate` read only the start of its value

@@ -10,4 +10,5 @@ The test is `known_bug_a_cluster_that_is_filled_quickly_has_no_room_for_two_fail
 
 **Disks.** Clients filled the disks until they were refused, and everything was restarted again just before the first restart's old logs would have been freed. The copies were then stuck in five of six worlds, and in all six after a third restart. Every slot was served.
 By reading, the reserve is for one more set of copies, and each restart that is cut short leaves another.
+Unfinished copies [have since been given back](../dead-logs-take-turns.md#what-is-left), so it now takes a restart between the end of the copies and the drop of their sources.
 The test is `known_bug_copies_stick_on_well_filled_disks_after_restarts_of_everything_in_a_row`.

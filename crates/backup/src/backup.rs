@@ -131,6 +131,8 @@ impl Backup {
                 rate: self.scheduler.rate(),
                 charged: self.scheduler.charged(),
                 replicas: self.catalog.len() + self.housekeeping.deletions().files_left(),
+                replica_bytes: self.housekeeping.space().replica_bytes(),
+                room_bytes: self.housekeeping.space().room_bytes(),
                 is_disk_low: self.housekeeping.space().is_disk_low(),
                 is_disk_failed: self.scheduler.has_disk_failed(),
                 syncs: self.scheduler.syncs().times(now),
@@ -160,6 +162,11 @@ impl Backup {
             BackupOrder::Fence(logs) => self.fenced = logs,
             BackupOrder::Retire(log) if self.membership.is_some() => self.retire(log),
             BackupOrder::Retire(_) => {}
+            BackupOrder::FreeUnlisted(log, segments) => {
+                (self.catalog.side_copies(log, &segments).into_iter())
+                    .for_each(|it| self.delete(it));
+                self.inventories.announce(log, now);
+            }
             BackupOrder::GiveWayToReplay => self.copies.give_way_to_replay(now),
             BackupOrder::SetDiskRate(rate) => self.scheduler.set_rate(now, rate),
             BackupOrder::Stop => self.stop(now),
@@ -283,7 +290,7 @@ impl Backup {
                 out.send(from, ToMaster::LinkTested { ticket, padding });
             }
             // The serving half checks this, and gives an order.
-            ToBackup::Retired { .. } => {}
+            ToBackup::Retired { .. } | ToBackup::FreeUnlisted { .. } => {}
             ToBackup::KeepOpen => {}
         }
     }
@@ -348,6 +355,7 @@ impl Backup {
         if let Some(me) = &mut self.membership {
             me.follow_map(map);
         }
+        self.housekeeping.follow_map(map);
         let unwanted = self.unwanted_notes.drain(..);
         (out.notes).extend(unwanted.map(|key| NoteChange::Clear(key.log, key.segment)));
         out.notes.extend(self.identity.take_note());
@@ -625,8 +633,8 @@ impl Backup {
         if self.copies.is_empty() {
             return Time::NEVER;
         }
-        let space = self.housekeeping.space();
-        let failed = self.copies.fail_for_lack_of_room(|it| space.room_for(it));
+        let (space, stored) = (self.housekeeping.space(), self.scheduler.bytes_stored());
+        let failed = (self.copies).fail_for_lack_of_room(|it| space.room_for(it, stored));
         self.end_copies(failed, out);
         let is_refused = |log| refuses_copies(self.membership, &self.seals, log);
         for key in self.copies.cancel(is_refused) {

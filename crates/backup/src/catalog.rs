@@ -237,6 +237,13 @@ impl Catalog {
         unwanted.map(|(key, _)| key).collect()
     }
 
+    /// Those files of these segments that are of no use to a proof of their log's end.
+    pub fn side_copies(&self, log: LogId, segments: &[SegmentId]) -> Vec<Key> {
+        let files = segments.iter().flat_map(|&id| self.of_segment(log, id));
+        let copies = files.filter(|(_, it)| it.replica().is_some_and(Replica::is_side_copy));
+        copies.map(|(key, _)| key).collect()
+    }
+
     /// When the last lease that rests on one of this log's replicas ends.
     pub fn lease_until(&self, log: LogId) -> Option<Time> {
         self.of_log(log).map(|(_, it)| it.lease_until).max()
@@ -246,21 +253,10 @@ impl Catalog {
         self.files.len()
     }
 
-    /// The sizes of the files of the chosen logs, and of all others.
-    pub fn bytes_by(&self, is_chosen: impl Fn(LogId) -> bool) -> (u64, u64) {
-        let (mut chosen, mut others) = (0, 0);
-        for log in self.logs() {
-            let sum = if is_chosen(log) {
-                &mut chosen
-            } else {
-                &mut others
-            };
-            *sum += self
-                .of_log(log)
-                .map(|it| it.1.file_bytes as u64)
-                .sum::<u64>();
-        }
-        (chosen, others)
+    /// The size of each log's files.
+    pub fn bytes_by_log(&self) -> impl Iterator<Item = (LogId, u64)> {
+        let bytes = |log| self.of_log(log).map(|it| it.1.file_bytes as u64).sum();
+        self.logs().map(move |log| (log, bytes(log)))
     }
 
     pub fn get(&self, key: Key) -> Option<&Stored> {

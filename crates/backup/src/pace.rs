@@ -5,6 +5,7 @@
 //! some multiple of the time that the chunk took. That multiple doubles whenever a batch of the
 //! heads was slow, and shrinks a little whenever one was not. It settles where about one batch in a
 //! hundred is slow. A noisy machine has slow batches whatever copies do, so no rest is long.
+//! While a takeover waits for its copies, none is longer than its chunk took, so they have half of the disk's time.
 
 use scatterback_protocol::message::Purpose;
 use scatterback_protocol::{Average, Time};
@@ -21,7 +22,8 @@ const SHRINKING: f64 = 0.99;
 const HALF_LIFE: Duration = Duration::from_millis(400);
 const MULTIPLE_MAX: f64 = 48.0;
 /// For repair, and for the cleaner, which writes come to wait for if it falls behind.
-const NEEDED_MULTIPLE_MAX: f64 = 12.0;
+const COPY_MULTIPLE_MAX: f64 = 12.0;
+const TAKEOVER_MULTIPLE_MAX: f64 = 1.0;
 const DELETION_MULTIPLE: f64 = 8.0;
 /// With this, copies keep about a fortieth of the disk limit.
 const COPY_REST_MAX: Duration = Duration::from_millis(100);
@@ -72,11 +74,12 @@ impl Pace {
         self.multiple_at = now;
     }
 
-    pub fn copied(&mut self, now: Time, purpose: Purpose) {
+    /// All copies rest together, so it matters whether the backup `has_takeover` among them.
+    pub fn copied(&mut self, now: Time, purpose: Purpose, has_takeover: bool) {
         let most = match purpose {
             Purpose::End => 0.0,
-            Purpose::Repair | Purpose::Merged => NEEDED_MULTIPLE_MAX,
-            Purpose::Replayed => MULTIPLE_MAX,
+            _ if has_takeover => TAKEOVER_MULTIPLE_MAX,
+            _ => COPY_MULTIPLE_MAX,
         };
         self.last_copy = Some(now);
         let rest = self.rest(now, self.multiple(now).min(most));
@@ -114,16 +117,18 @@ mod tests {
             pace.background_starts(*now);
             *now = *now + MS * 2;
             pace.heads_written(*now, batch);
-            pace.copied(*now, Purpose::Replayed);
+            pace.copied(*now, Purpose::Repair, false);
         }
-        pace.copies_rest_until(Purpose::Replayed) - *now
+        pace.copies_rest_until(Purpose::Repair) - *now
     }
 
     #[test]
     fn copies_rest_only_while_they_slow_the_heads() {
         let (mut pace, mut now) = (Pace::default(), Time(0));
         assert_eq!(rest(&mut pace, &mut now, MS), Duration::ZERO);
-        assert!(rest(&mut pace, &mut now, MS * 10) > MS * 80);
+        assert_eq!(rest(&mut pace, &mut now, MS * 10), MS * 24);
+        pace.copied(now, Purpose::Repair, true);
+        assert_eq!(pace.copies_rest_until(Purpose::Replayed) - now, MS * 2);
         now = now + MS * 3000;
         assert!(rest(&mut pace, &mut now, MS) < MS);
     }

@@ -5,6 +5,7 @@
 use crate::Config;
 use crate::disk_bound::DiskBound;
 use crate::memory::Memory;
+use crate::replay::Lot;
 use crate::store::{Buffer, BufferId, Buffers, Handle, Stage};
 use scatterback_probes::Mutant;
 use scatterback_protocol::Seq;
@@ -29,6 +30,19 @@ pub struct Revision {
     pub added: Vec<SideBuffer>,
     /// The victims of a merge, which hold only garbage now.
     pub removed: Vec<BufferId>,
+    /// What the master is to do with it.
+    pub role: Role,
+}
+
+/// A lot's buffers are copied a few at a time, and join the log on disk in one digest (rule: copies-come-in-lots).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// It is done when a recovery would read its `added`, and no longer its `removed`.
+    Whole,
+    /// It is done when its `added` have their copies. The cleaner may then take them, although no digest lists them.
+    PartOf(Lot),
+    /// It is done when a recovery would read those of the lot's earlier parts that are done, or what has replaced them.
+    Completes(Lot),
 }
 
 /// A finished buffer that is not on disk yet, described as a digest lists it.
@@ -148,8 +162,19 @@ impl DiskLog {
     }
 
     /// Offers buffers whose entries were all passed to [`Self::note_replayed`].
-    pub fn offer_replayed(&mut self, buffers: &mut Buffers, added: Vec<Handle>) -> RevisionId {
-        self.offer(buffers, added, Vec::new())
+    pub fn offer_replayed(
+        &mut self,
+        buffers: &mut Buffers,
+        added: Vec<Handle>,
+        role: Role,
+    ) -> RevisionId {
+        added.iter().for_each(|&it| self.fasten(buffers, it));
+        self.offer(buffers, added, Vec::new(), role)
+    }
+
+    /// Takes a buffer of replayed entries out of the compactor's reach.
+    pub fn fasten(&mut self, buffers: &mut Buffers, handle: Handle) {
+        self.planned_bytes -= buffers[handle].fasten();
     }
 
     /// A merge has emptied its victims, and counts as pending from now on.
@@ -182,7 +207,7 @@ impl DiskLog {
         );
         let is_victim = |&handle: &Handle| buffers[handle].stage() == Stage::Victim;
         assert!(!victims.is_empty() && victims.iter().all(is_victim));
-        let id = self.offer(buffers, survivors, victims);
+        let id = self.offer(buffers, survivors, victims, Role::Whole);
         if has_folded && !Mutant::MergeOvertakesFold.is_on() {
             self.folding.insert(id);
         }
@@ -220,6 +245,7 @@ impl DiskLog {
         buffers: &mut Buffers,
         added: Vec<Handle>,
         removed: Vec<Handle>,
+        role: Role,
     ) -> RevisionId {
         self.last_id += 1;
         let id = RevisionId(self.last_id);
@@ -236,6 +262,7 @@ impl DiskLog {
             id,
             added: added.iter().map(describe).collect(),
             removed: removed.iter().map(|&it| buffers[it].id()).collect(),
+            role,
         });
         self.pending.insert(id, Pending { added, removed });
         id

@@ -54,11 +54,11 @@ mod tail;
 mod turn;
 
 pub use cut::{Cut, Cutter, Instant, Patch};
-pub use disk_log::{Revision, RevisionId, SideBuffer};
+pub use disk_log::{Revision, RevisionId, Role, SideBuffer};
 pub use far_ties::FarTies;
 pub use locks::{Grip, Locks};
 pub use log::{
-    Config, Gap, Log, Outdated, Prefix, RunningCommit, Surveys, dates, drop_unsaved, image,
+    Config, Gap, Log, Outdated, Prefix, RunningCommit, Surveys, dates, drop_unsaved, image, lots,
 };
 pub use memory::{AppendError, Usage};
 pub use observers::{
@@ -66,7 +66,7 @@ pub use observers::{
     decision_key, scar_key,
 };
 pub use remains::Remains;
-pub use replay::{ReplayError, ReplayNeeds, Unsettled};
+pub use replay::{Lot, ReplayError, ReplayNeeds, Unsettled};
 pub use reservations::{Denial, Rank, Reservations};
 pub use scatterback_format::entry::{
     Date, Dates, Encoded, Entry, KEY_BYTES_MAX, Kind, Ties, Write, entries, whole_records,

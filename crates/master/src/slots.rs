@@ -3,7 +3,7 @@
 use crate::Turn;
 use crate::migrating::Outgoing;
 use crate::takeover::Takeovers;
-use scatterback_log::{Log, SlotState};
+use scatterback_log::{Log, SlotState, lots};
 use scatterback_probes::Mutant;
 use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::{AssignmentId, LogId, Slot, SlotRange, SlotSet};
@@ -74,8 +74,6 @@ impl Slots {
         // dropped.
         let mut unowned: Vec<SlotRange> = takeovers.slots().collect();
         let mut with_sources = Vec::new();
-        // Some slots are on their way home uncopied, and may share buffers with those that are there.
-        let mut some_go_home = false;
         for assignment in turn.map.assignments() {
             let slots = assignment.slots;
             if assignment.log == me {
@@ -97,16 +95,13 @@ impl Slots {
                 let mut outgoing = old.migrating_out.get(&assignment.id).copied();
                 if outgoing.is_none() {
                     log.hand_over(slots, source.epoch);
-                    if assignment.sources.len() > 1 && !goes_home {
-                        // A replay may have been cut short, and only finishing it lets its buffers
-                        // be cleaned.
-                        log.finish_replay();
-                        if let Some(up_to) = takeovers.inherited_up_to(slots.first) {
-                            log.shed(slots, up_to);
-                        }
+                    if assignment.sources.len() > 1
+                        && !goes_home
+                        && let Some(up_to) = takeovers.inherited_up_to(slots.first)
+                    {
+                        log.shed(slots, up_to);
                     }
                 }
-                some_go_home |= assignment.sources.len() > 1 && goes_home;
                 let outgoing = *outgoing.get_or_insert_with(|| Outgoing {
                     slots,
                     only_above: (assignment.is_return())
@@ -131,10 +126,9 @@ impl Slots {
                 last: slot,
             });
         }
-        let has_dropped = old.kept.without(&self.kept).next().is_some();
-        if has_dropped && !some_go_home && !takeovers.will_finish_replay() {
-            // Slots that have gone home uncopied leave their replayed buffers behind.
-            log.finish_replay_once_dropped();
+        if old.kept.without(&self.kept).next().is_some() {
+            // Slots that have left uncopied leave their replayed buffers behind.
+            lots::discard_once_dropped(log);
         }
     }
 }

@@ -131,6 +131,8 @@ impl Sources<'_> {
             reads,
             writes,
             replicas: disk.replicas as u64,
+            replica_bytes: disk.replica_bytes,
+            disk_room_bytes: disk.room_bytes,
             is_draining: self.backup.is_draining,
             disk_rate: disk.rate,
             sync_us: disk.syncs.recent.as_micros() as u64,

@@ -450,6 +450,12 @@ pub struct Figures {
     pub warm_bytes: u64,
     #[cbor(n(94), default)]
     pub warm_entries: u64,
+    /// The size of the replicas on its disk.
+    #[cbor(n(182), default)]
+    pub replica_bytes: u64,
+    /// How much more its disk takes before it is nearly full.
+    #[n(183)]
+    pub disk_room_bytes: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, Serialize)]

@@ -12,6 +12,24 @@ use crate::{Addr, LogId, NodeId, Retry, SegmentId, Time, Timing};
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
+/// Segments that a master copies at once for each purpose, so that repairs, moves and the cleaner cannot
+/// hold each other up.
+pub const RUNNING_MAX: usize = 4;
+/// Each copy waits for a round trip and a sync at every chunk, so those few would leave a takeover's link
+/// idle. It may run one for so many nodes, up to the second number, as fast as the link allows.
+const NODES_PER_COPY: usize = 4;
+const TAKEOVER_RUNNING_MAX: usize = 32;
+
+/// How many segments a master copies at once for its takeovers.
+pub fn takeover_running_max(map: &ClusterMap) -> usize {
+    (map.members.len() / NODES_PER_COPY).clamp(RUNNING_MAX, TAKEOVER_RUNNING_MAX)
+}
+
+/// How many it may have offered for that. They are copied even if the disks are found to be nearly full meanwhile.
+pub fn window_segments(map: &ClusterMap) -> usize {
+    takeover_running_max(map) + 2
+}
+
 /// One incarnation of a backup. What it held in an earlier one has to be checked again (rule: replicas-are-rechecked).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct BackupId {

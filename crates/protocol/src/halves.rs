@@ -45,10 +45,31 @@ pub enum BackupOrder {
     Fence(FencedLogs),
     /// Free all replicas of this log.
     Retire(LogId),
+    /// The same for some of a dead log's side segments.
+    FreeUnlisted(LogId, Vec<crate::SegmentId>),
     GiveWayToReplay,
     SetDiskRate(u64),
     /// Confirm nothing more, and sync all that was confirmed.
     Stop,
+}
+
+impl BackupOrder {
+    /// What carries out a coordinator's word that a dead log's replicas may go (rule: free-only-when-told).
+    pub fn for_freeing(message: ToBackup) -> impl Iterator<Item = BackupOrder> {
+        let freeing = match message {
+            ToBackup::Retired {
+                log, map_version, ..
+            } => Some((map_version, BackupOrder::Retire(log))),
+            ToBackup::FreeUnlisted {
+                log,
+                segments,
+                counter,
+                ..
+            } => Some((counter, BackupOrder::FreeUnlisted(log, segments))),
+            _ => None,
+        };
+        (freeing.into_iter()).flat_map(|(counter, it)| [BackupOrder::RememberCounter(counter), it])
+    }
 }
 
 /// The backup half as it was at one moment.
@@ -76,6 +97,8 @@ pub struct DiskStats {
     pub rate: u64,
     pub charged: Charged,
     pub replicas: usize,
+    pub replica_bytes: u64,
+    pub room_bytes: Option<u64>,
     pub is_disk_low: bool,
     pub is_disk_failed: bool,
     pub syncs: SyncTimes,
@@ -108,14 +131,16 @@ impl Input {
     pub fn divide(self) -> (Option<Input>, Option<Input>) {
         match self {
             Input::Message {
-                message: Message::Backup(ToBackup::Retired { .. }),
+                message: Message::Backup(ToBackup::Retired { .. } | ToBackup::FreeUnlisted { .. }),
                 ..
             } => (None, Some(self)),
             Input::Message {
                 message: Message::Detour(Detour::From(_, ref cargo)),
                 ..
             } => match **cargo {
-                Cargo::Backup(ToBackup::Retired { .. }) => (None, Some(self)),
+                Cargo::Backup(ToBackup::Retired { .. } | ToBackup::FreeUnlisted { .. }) => {
+                    (None, Some(self))
+                }
                 Cargo::Backup(_) => (Some(self), None),
                 _ => (None, Some(self)),
             },

@@ -73,7 +73,10 @@ impl Message {
                 ToMaster::MinOpenSegmentRaised { heard_inquiry, .. }
                 | ToMaster::Manifest { heard_inquiry, .. },
             )
-            | Message::Backup(ToBackup::Retired { heard_inquiry, .. }) => Some(heard_inquiry),
+            | Message::Backup(
+                ToBackup::Retired { heard_inquiry, .. }
+                | ToBackup::FreeUnlisted { heard_inquiry, .. },
+            ) => Some(heard_inquiry),
             _ => None,
         }
     }
@@ -397,6 +400,9 @@ pub enum ToMaster {
         #[n(1)]
         time: Duration,
     },
+    /// The last room on the disks is for the heirs of this dead log. It needs feature level 12.
+    #[n(182)]
+    CopyFirst(#[n(0)] LogId),
     #[n(10)]
     Directory(#[n(0)] DirectoryRuns),
     #[n(11)]
@@ -525,6 +531,20 @@ pub enum ToBackup {
         map_version: u64,
         /// See [`Message::heard_inquiry`].
         #[n(2)]
+        heard_inquiry: InquiryId,
+    },
+    /// The dead log's recorded end does not list these side segments. It needs feature level 12.
+    #[n(182)]
+    FreeUnlisted {
+        #[n(0)]
+        log: LogId,
+        #[n(1)]
+        segments: Vec<SegmentId>,
+        /// That of a state of the store which has the end.
+        #[n(2)]
+        counter: u64,
+        /// See [`Message::heard_inquiry`].
+        #[n(3)]
         heard_inquiry: InquiryId,
     },
     /// Asks whether the backup's replica of this head begins with these bytes.

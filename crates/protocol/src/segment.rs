@@ -302,6 +302,11 @@ impl Replica {
             || self.is_replacement
     }
 
+    /// Whether it is a sound copy that no proof of an end looks at.
+    pub fn is_side_copy(&self) -> bool {
+        !self.may_have_been_head() && !self.has_digest
+    }
+
     /// Whether its backup may have opened this head, to judge by this file. A later file that can no longer be read
     /// may have been the closed head for whose sake that one was freed (rule: end-recorded-first).
     pub fn may_stand_for_head(&self, id: SegmentId) -> bool {

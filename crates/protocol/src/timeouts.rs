@@ -224,6 +224,10 @@ impl Timing {
         postponement = 40;
         /// How long after a death the dead log's segments with two copies are left unrepaired.
         source_repair_delay = 64;
+        /// The same while its heirs have all of it in memory, so that it is about to be freed.
+        replayed_repair_delay = 600;
+        /// How long the last room on the disks is kept for a dead log whose slots are not all replayed.
+        precedence = 600;
         /// Between the searches for such segments.
         source_repair = 4;
         /// After so long, a copy of the end of a dead log gets a rival.

@@ -13,6 +13,7 @@
 //! [`late`] does the same for the writes of clients that have closed, [`convoys`] for trades that go together, and [`commits`] for a request
 //! whose writes take several records. [`instants`] shows that a snapshot is of one instant, and [`scars`] that
 //! an accepted loss changes no answer, and [`will`] that nothing which a standing heir has loaded does.
+//! [`unlisted`] shows that a dead master's unfinished copies may be freed.
 //! [`switches`] is about moving in from a live Redis.
 
 pub mod clocks;
@@ -31,6 +32,7 @@ pub mod scars;
 pub mod steady;
 pub mod switches;
 pub mod trades;
+pub mod unlisted;
 pub mod waiters;
 pub mod will;
 pub mod witnesses;

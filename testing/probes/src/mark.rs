@@ -40,8 +40,12 @@ listed_enum! {
         TombstoneDropped,
         TombstoneKeptForSource,
         WriteHeldForCleaner,
-        /// A replay ran out of memory, so its buffers went to disk before it ended, to be cleaned.
-        ReplayOfferedEarly,
+        /// A buffer of replayed entries was compacted before it had any copy.
+        ReplayedBufferCompacted,
+        /// The disks were nearly full, and a takeover left their last room to another dead log.
+        CopiesAwaitTheirTurn,
+        /// A dead master's unfinished copies were freed before its log was.
+        UnlistedCopiesGivenBack,
         /// Tombstones took a replay beyond its limit, and it got a loan of memory for them.
         ReplayBorrowed,
         ReplayedEntryShed,

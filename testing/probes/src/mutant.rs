@@ -449,6 +449,24 @@ listed_enum! {
         ForgetFailedSync,
         /// Nobody replaces the lost replicas of a dead log (rule: replicas-are-rechecked).
         NoSourceRepair,
+        /// The cleaner leaves replayed buffers alone until they have their copies (rule: copies-come-in-lots).
+        ReplayedGarbageWaits,
+        /// Each of a takeover's copies joins the log as soon as it is made (rule: copies-come-in-lots).
+        CopiesJoinOneByOne,
+        /// A dropped write gives its key back an entry that no copy has (rule: copies-come-in-lots).
+        ReviveUncopiedEntry,
+        /// A takeover ends before the writes are saved that have emptied its buffers (rule: copies-come-in-lots).
+        DiscardAwaitsNoWrite,
+        /// All takeovers go on copying although the disks are nearly full (rule: one-log-can-be-freed).
+        AllLogsShareTheLastRoom,
+        /// The last room is kept for a dead log that cannot be finished (rule: one-log-can-be-freed).
+        StuckLogKeepsItsTurn,
+        /// A dead master's unfinished copies stay until its log is retired (rule: one-log-can-be-freed).
+        KeepUnlisted,
+        /// The side segments that a dead log's digest lists are given back too (rule: free-only-when-told).
+        FreeListed,
+        /// Side segments are given back although the end is a guess (rule: free-only-when-told).
+        FreeBesideAGuess,
         /// The disk limit holds nothing back (rule: heads-go-first).
         IgnoreDiskLimit,
         /// Garbage on disk is cleaned only when memory runs short (rule: garbage-is-bounded).

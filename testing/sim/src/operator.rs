@@ -284,7 +284,7 @@ impl<'a> Operator<'a> {
     }
 
     /// Cancels all drains, and starts any process that has taken its time to stop.
-    fn call_everyone_back(&mut self) {
+    pub(crate) fn call_everyone_back(&mut self) {
         self.world.everyone().for_each(|id| self.world.start(id));
         let members = self.world.observer.map.up();
         let draining = members.filter(|member| member.duty == Duty::Draining);

@@ -8,8 +8,9 @@ use crate::dice::Dice;
 use crate::failure::Promise;
 use crate::nemesis::Nemesis;
 use crate::proxies::{storm_of_trades_through_proxies, storm_through_proxies};
-use crate::run::{add_clients, storms};
+use crate::run::{WIDE_SEEDS, add_clients, storms};
 use crate::setup::{FULL_NODES, Setup};
+use crate::small_disks;
 use crate::traders::{storm_of_convoys, storm_of_trades};
 use crate::world::World;
 use crate::world::disk::DiskTrouble;
@@ -36,7 +37,14 @@ const SMALL_CLUSTER_PERCENT_MIN: u64 = 82;
 
 pub fn of(seed: u64) -> impl Iterator<Item = Sequel> {
     let convoys: Sequel = ("with convoys", Setup::for_convoys(seed), storm_of_convoys);
-    (first_of(seed).into_iter()).chain(matches!(seed % 25, 5 | 15 | 24).then_some(convoys))
+    let small: Sequel = (
+        "on small disks",
+        small_disks::setup(seed),
+        small_disks::heirs_keep_dying,
+    );
+    (first_of(seed).into_iter())
+        .chain(matches!(seed % 25, 5 | 15 | 24).then_some(convoys))
+        .chain((seed % 50 == 9 && seed < WIDE_SEEDS).then_some(small))
 }
 
 fn first_of(seed: u64) -> Option<Sequel> {

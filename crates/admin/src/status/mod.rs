@@ -1,5 +1,6 @@
 //! What `scatterback status` shows: one screen, whatever the cluster's size.
 
+mod disks;
 mod odds;
 mod racks;
 mod refusals;

@@ -19,6 +19,8 @@ pub struct Racks<'a> {
     pub can_lose_by_copies: bool,
     /// The other racks have room for each slot of any one rack.
     pub can_lose_by_memory: bool,
+    /// The other racks' disks would go on taking writes. None if some node does not say what room it has.
+    pub can_lose_by_disk: Option<bool>,
     /// Four machines would be left, whichever rack were lost.
     pub can_write_without_any: bool,
     /// Segments whose backups are all in one rack.
@@ -42,6 +44,7 @@ pub struct Rack<'a> {
     pub live_bytes: u64,
     pub capacity_bytes: u64,
     pub fits_elsewhere: bool,
+    pub fits_other_disks: Option<bool>,
     /// The machines of other racks' nodes that are up.
     pub machines_elsewhere: usize,
     pub store_members: usize,
@@ -74,6 +77,7 @@ impl<'a> Racks<'a> {
                 live_bytes: figures().map(|it| it.live_bytes).sum(),
                 capacity_bytes: figures().map(|it| it.capacity_bytes).sum(),
                 fits_elsewhere: Failure::of(&healths, places.iter()).fits(),
+                fits_other_disks: super::disks::have_room_without(heard, places),
                 store_members: count_in(&status.racks.store_members, domain, name),
                 coordinators: count_in(&status.racks.coordinators, domain, name),
             }
@@ -98,6 +102,8 @@ impl<'a> Racks<'a> {
                 && logs_unreported == 0,
             logs_unreported,
             can_lose_by_memory: all.iter().all(|rack| rack.fits_elsewhere),
+            can_lose_by_disk: (all.iter())
+                .try_fold(true, |fits, it| Some(fits & it.fits_other_disks?)),
             can_write_without_any: all.iter().all(|rack| rack.machines_elsewhere > COPIES),
             segments_exposed,
             segments_crowded: sum(|it| it.segments_crowded),
@@ -135,9 +141,14 @@ impl<'a> Racks<'a> {
             None if is_absorbed => "yes, and growth is limited to keep it so".into(),
             None => "yes".into(),
         };
+        let by_disk = match self.can_lose_by_disk {
+            Some(true) => "yes",
+            Some(false) => "NO, writes would stop",
+            None => "UNKNOWN",
+        };
         let count = self.all.len();
         let mut lines = vec![format!(
-            "{count}. Can one be lost? By copies: {by_copies}. By memory: {by_memory}."
+            "{count}. Can one be lost? By copies: {by_copies}. By memory: {by_memory}. By disk: {by_disk}."
         )];
         let down = self.all.iter().filter(|rack| rack.nodes_up == 0);
         lines.extend(down.map(|rack| format!("All of {} is DOWN.", rack.name)));
@@ -238,6 +249,29 @@ mod tests {
         // Each half has 36 GB live, and 24 free.
         assert_says(&in_racks(2, "", "01"), "By memory: NO");
         assert!(!render(&made_up(12), false).contains("Racks"));
+    }
+
+    #[test]
+    fn the_disks_count_too() {
+        let mut status = in_racks(4, "00112", "001");
+        assert_says(&status, "By disk: UNKNOWN.");
+        // Nine disks get the replicas of three, and three copies of three logs.
+        for (room_gb, by_disk, failures) in [(8, "yes", None), (7, "NO", None), (3, "NO", Some(1))]
+        {
+            for node in 0..12 {
+                let it = health(&mut status, node);
+                (it.log_bytes, it.replica_bytes) = (4 << 30, 12 << 30);
+                it.disk_room_bytes = Some(room_gb << 30);
+            }
+            assert_says(&status, &format!("By disk: {by_disk}"));
+            match failures {
+                Some(count) => assert_says(
+                    &status,
+                    &format!("room for {count} nodes to fail, FEWER THAN 2, so"),
+                ),
+                None => assert!(!render(&status, false).contains("Disk room")),
+            }
+        }
     }
 
     #[test]

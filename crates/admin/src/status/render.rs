@@ -202,6 +202,15 @@ fn headlines(status: &Status, summary: &Summary) -> Vec<String> {
         "{live} of {capacity}, with room for {} nodes to fail{warning}",
         summary.failures_absorbed
     );
+    let disk_room = (summary
+        .failures_absorbed_on_disk
+        .filter(|&it| it < status.absorb))
+    .map(|it| {
+        let absorb = status.absorb;
+        format!(
+            "room for {it} nodes to fail, FEWER THAN {absorb}, so that more would stop the writes"
+        )
+    });
     let forecast = summary.next_recovery.as_ref().map(
         |Forecast {
              node,
@@ -253,6 +262,7 @@ fn headlines(status: &Status, summary: &Summary) -> Vec<String> {
             }),
         ),
         ("Memory", Some(memory)),
+        ("Disk room", disk_room),
         ("Growth", growth_line(summary)),
         ("Racks", summary.racks.as_ref().map(racks)),
         ("Zones", summary.zones.as_ref().map(racks)),

@@ -42,6 +42,8 @@ pub struct Summary<'a> {
     pub capacity_bytes: u64,
     /// How many nodes may fail at once with room on the others for each of their slots.
     pub failures_absorbed: usize,
+    /// And with room on their disks, up to the coordinator's `absorb`. None if some node does not say what room it has.
+    pub failures_absorbed_on_disk: Option<usize>,
     /// By how many percent, up to 100, the data can grow before writes that add more are refused.
     pub growth_left: usize,
     /// None if no node names a rack.
@@ -137,6 +139,7 @@ impl Summary<'_> {
             live_bytes: sum(|it| it.live_bytes),
             capacity_bytes: sum(|it| it.capacity_bytes),
             failures_absorbed: room::failures_absorbed(&Vec::from_iter(heard.iter().map(room_of))),
+            failures_absorbed_on_disk: super::disks::failures_absorbed(&heard, status.absorb),
             growth_left: growth_left(&heard, status),
             racks: Racks::of(Domain::Rack, status, &heard),
             zones: Racks::of(Domain::Zone, status, &heard),

@@ -27,8 +27,9 @@ use failed_syncs::FailedSyncs;
 use scatterback_format::replica::Key;
 use scatterback_protocol::disk::{DiskClass, DiskLane, DiskOp, DiskResult, DiskValue, Durability};
 use scatterback_protocol::machine::Outbox;
+use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::{Time, Timing};
-use space::Space;
+use space::{Held, Space};
 use std::ops::Range;
 
 /// The directory of a file this large is synced. After a power cut, clients would otherwise wait
@@ -113,6 +114,10 @@ impl Housekeeping {
         &self.space
     }
 
+    pub fn follow_map(&mut self, map: &ClusterMap) {
+        self.space.follow_map(map);
+    }
+
     pub fn deletions(&self) -> &Deletions {
         &self.deletions
     }
@@ -176,11 +181,9 @@ impl Housekeeping {
                 Chore::MendSync(key) => self.failed_syncs.done(key, succeeded, retry_at),
                 Chore::MeasureSpace => {
                     if let Ok(DiskValue::FreeSpace(bytes)) = results[ops.start] {
-                        // Dead logs are freed as the live ones grow by their copies, but only
-                        // once those are finished. Until then clients must leave room for them.
-                        let (dead, live) = cx.catalog.bytes_by(|log| cx.seals.is_sealed(log));
-                        let kept = live.saturating_sub(dead).max(dead);
-                        (self.space).measured(bytes, kept, cx.now, self.timing.lastingly_roomy());
+                        let logs = cx.catalog.bytes_by_log();
+                        let held = Held::of(logs.map(|(log, it)| (cx.seals.is_sealed(log), it)));
+                        (self.space).measured(bytes, held, cx.now, self.timing.lastingly_roomy());
                     }
                 }
                 Chore::WriteDirectories => {
@@ -226,7 +229,7 @@ impl Housekeeping {
         self.deletions
             .retry_failed(cx.now, |key| cx.catalog.get(key).is_none());
         let rest_until = cx.scheduler.pace().deletions_rest_until();
-        if cx.now < rest_until && self.deletions.has_waiting() {
+        if cx.now < rest_until && self.deletions.has_waiting() && !self.space.is_disk_low() {
             return rest_until;
         }
         // Lanes do not wait for each other, so a deletion could overtake its file's creation.

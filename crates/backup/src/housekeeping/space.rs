@@ -4,14 +4,16 @@
 //!
 //! | write | leaves free | because |
 //! |---|---|---|
-//! | a client's | 32 segments, and room to copy all live logs once more | A restart of the whole cluster frees no log before it has copied it. |
-//! | a repair, or the copy of a replay | 26 segments | It frees nothing until all like it are done. |
+//! | a client's | 32 segments, and the *reserve* | A dead log is freed only once it has been copied (rule: one-log-can-be-freed). |
+//! | the repair of a third copy, beside a dead log | the same | It can wait until that log is freed. |
+//! | another repair, or the copy of a replay | 26 segments | It frees nothing until all like it are done. |
 //! | a delete | 24 segments | It makes garbage. |
 //! | the cleaner's | 16 segments | It frees that garbage. |
 //! | a head, or the end of a dead log | nothing | Without a head, a master has no lease and serves no reads. |
 
-use scatterback_protocol::Time;
-use scatterback_protocol::message::Purpose;
+use scatterback_protocol::map::ClusterMap;
+use scatterback_protocol::message::{CopyOrder, Purpose};
+use scatterback_protocol::{COPIES, FeatureLevel, Time, copies};
 use std::time::Duration;
 
 const DISK_LOW_BELOW_SEGMENTS: u64 = 32;
@@ -21,8 +23,39 @@ const NO_MORE_COPIES_BELOW_SEGMENTS: u64 = 26;
 const NO_REMOVALS_BELOW_SEGMENTS: u64 = 24;
 const HEADS_ONLY_BELOW_SEGMENTS: u64 = 16;
 
+/// A log's copies do not fall on the disks just as its replicas did, and one that has lost a replica gets three again.
+const RESERVE_PERCENT: u64 = 150;
+
+/// The sizes of the replicas on a disk.
+#[derive(Clone, Copy, Default)]
+pub struct Held {
+    dead: u64,
+    live: u64,
+    largest_log: u64,
+}
+
+impl Held {
+    /// Each log comes with whether it is dead.
+    pub fn of(logs: impl Iterator<Item = (bool, u64)>) -> Held {
+        let mut held = Held::default();
+        for (is_dead, bytes) in logs {
+            *(if is_dead {
+                &mut held.dead
+            } else {
+                &mut held.live
+            }) += bytes;
+            held.largest_log = held.largest_log.max(bytes);
+        }
+        held
+    }
+}
+
 pub struct Space {
     segment_bytes: u64,
+    /// What heirs may have under way for this disk when it is found nearly full. None if they do not take turns.
+    window_bytes: Option<u64>,
+    held: Held,
+    room_bytes: Option<u64>,
     is_disk_low: bool,
     /// When it was last found to have too little room for writes.
     short_at: Time,
@@ -35,6 +68,9 @@ impl Space {
     pub fn new(segment_bytes: usize) -> Space {
         Space {
             segment_bytes: segment_bytes as u64,
+            window_bytes: None,
+            held: Held::default(),
+            room_bytes: None,
             is_disk_low: false,
             short_at: Time(0),
             free_segments: u64::MAX,
@@ -42,9 +78,39 @@ impl Space {
         }
     }
 
+    pub fn follow_map(&mut self, map: &ClusterMap) {
+        let segments = (COPIES * copies::window_segments(map)) as u64;
+        self.window_bytes = (map.feature_level >= FeatureLevel::RELEASE_0_7)
+            .then_some(segments * self.segment_bytes);
+    }
+
+    /// The room to copy the largest log, or all of them if that is less. Dead logs are freed as the live ones grow by
+    /// their copies, but only once those are finished.
+    fn reserve_bytes(&self) -> u64 {
+        let Held {
+            dead,
+            live,
+            largest_log,
+        } = self.held;
+        let for_all = live.saturating_sub(dead).max(dead);
+        let for_one = self
+            .window_bytes
+            .map(|it| it + largest_log / 100 * RESERVE_PERCENT);
+        for_one.map_or(for_all, |it| it.min(for_all))
+    }
+
     /// Whether masters should use other backups if they can.
     pub fn is_disk_low(&self) -> bool {
         self.is_disk_low
+    }
+
+    pub fn replica_bytes(&self) -> u64 {
+        self.held.dead + self.held.live
+    }
+
+    /// What is left for clients' writes. None until it has been measured.
+    pub fn room_bytes(&self) -> Option<u64> {
+        self.room_bytes
     }
 
     /// Whether there is room for writes that only remove data.
@@ -52,14 +118,17 @@ impl Space {
         self.free_segments >= NO_REMOVALS_BELOW_SEGMENTS
     }
 
-    /// How many copies there is room for.
-    pub fn room_for(&self, purpose: Purpose) -> u64 {
-        let kept = match purpose {
+    /// How many copies like this one there is room for, once the backup has written so much in all.
+    pub fn room_for(&self, order: &CopyOrder, bytes_written: u64) -> u64 {
+        let is_reserved = self.is_disk_low && self.held.dead > 0 && self.window_bytes.is_some();
+        let kept = match order.purpose {
+            Purpose::Repair if is_reserved && !order.skips_rests => return 0,
             Purpose::Repair | Purpose::Replayed => NO_MORE_COPIES_BELOW_SEGMENTS,
             Purpose::Merged => HEADS_ONLY_BELOW_SEGMENTS,
             Purpose::End => return u64::MAX,
         };
-        self.free_segments.saturating_sub(kept)
+        let unmeasured = self.measured.map_or(0, |it| bytes_written - it.1);
+        (self.free_segments).saturating_sub(kept + unmeasured.div_ceil(self.segment_bytes))
     }
 
     /// Says whether to measure now: after each segment's worth of writes, and after `pause`,
@@ -75,13 +144,14 @@ impl Space {
         is_due
     }
 
-    /// `kept_bytes` is what a restart of the whole cluster would add to the disk, or is adding now.
-    pub fn measured(&mut self, free_bytes: u64, kept_bytes: u64, now: Time, lasting: Duration) {
-        self.free_segments = free_bytes / self.segment_bytes;
-        // A restart's copies may also use the room between the limits for clients and for copies.
+    pub fn measured(&mut self, free_bytes: u64, held: Held, now: Time, lasting: Duration) {
+        (self.free_segments, self.held) = (free_bytes / self.segment_bytes, held);
+        let kept_bytes = self.reserve_bytes();
+        // A takeover's copies may also use the room between the limits for clients and for copies.
         let shared = DISK_LOW_BELOW_SEGMENTS - NO_MORE_COPIES_BELOW_SEGMENTS;
         let kept = (kept_bytes / self.segment_bytes).saturating_sub(shared);
         let free = self.free_segments.saturating_sub(kept);
+        self.room_bytes = Some(free.saturating_sub(DISK_LOW_BELOW_SEGMENTS) * self.segment_bytes);
         let is_short = free < DISK_LOW_BELOW_SEGMENTS;
         if is_short {
             self.short_at = now;
@@ -102,6 +172,7 @@ impl Space {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::replicas::copies::tests::order;
 
     const SECOND: Duration = Duration::from_secs(1);
 
@@ -116,8 +187,11 @@ mod tests {
             (40, false, true),
         ];
         for (free, is_low, takes_copies) in steps {
-            space.measured(free, 0, Time(0), SECOND);
-            let found = (space.is_disk_low(), space.room_for(Purpose::Merged) > 0);
+            space.measured(free, Held::default(), Time(0), SECOND);
+            let found = (
+                space.is_disk_low(),
+                space.room_for(&order(1, Purpose::Merged), 0) > 0,
+            );
             assert_eq!(found, (is_low, takes_copies), "{free}");
         }
     }
@@ -127,7 +201,7 @@ mod tests {
         let mut space = Space::new(1);
         let steps = [(31, true), (32, true), (31, true), (39, true), (32, false)];
         for (second, (free, is_low)) in (0..).zip(steps) {
-            space.measured(free, 0, Time(0) + SECOND * second, SECOND * 2);
+            space.measured(free, Held::default(), Time(0) + SECOND * second, SECOND * 2);
             assert_eq!(space.is_disk_low(), is_low, "{second}");
         }
     }

@@ -8,6 +8,7 @@ use super::sizes::{Estimator, FreeBytes};
 use crate::Turn;
 use crate::store::{State, Store};
 use crate::view::View;
+use scatterback_protocol::health::Health;
 use scatterback_protocol::map::{Assignment, Duty, Member, Source};
 use scatterback_protocol::{AssignmentId, LogId, Time};
 use std::collections::{BTreeMap, BTreeSet};
@@ -103,10 +104,14 @@ pub fn may_take(member: &Member, assignment: &Assignment, view: View) -> bool {
 fn could_take(member: &Member, assignment: &Assignment, view: View) -> bool {
     let holds_the_slots =
         member.log == assignment.log || assignment.sources.iter().any(|it| it.log == member.log);
+    // Nearly full disks refuse its writes, and stay so until somebody has replayed and copied these slots.
+    let is_fit = |it: Health| {
+        it.takes_writes || !it.is_cut_off && view.state.map.up().any(|it| it.is_disk_low)
+    };
     !holds_the_slots
         && member.duty == Duty::Full
         && view.is_available(member)
-        && (view.detector.health(member.id)).is_some_and(|health| health.takes_writes)
+        && (view.detector.health(member.id)).is_some_and(is_fit)
 }
 
 /// Finds new owners for this assignment of `log`, if any would do better.

@@ -149,8 +149,7 @@ impl<'a> EarlyFailback<'a> {
         let (slots, preferred) = self.owners.displaced(assignment).next()?;
         let (owner, preferred) = (map.owner(assignment)?, map.members.get(&preferred)?);
         let both_stay = owner.is_in_service() && preferred.is_in_service();
-        // Replayed buffers cannot be cleaned until they are copied, and a node that is short of
-        // memory needs the balancer, which waits for recoveries to end.
+        // A node that is short of memory needs the balancer, which waits for recoveries to end.
         let health = self.inputs.detector.health(owner.id);
         let has_slack = health.is_some_and(|it| it.free_bytes() >= it.capacity_bytes / 8);
         let is_ready = recovery.has_replayed(assignment.id) && slots == assignment.slots;

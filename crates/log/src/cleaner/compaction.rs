@@ -1,7 +1,7 @@
 //! The job of squeezing the garbage out of one buffer's memory.
 //!
 //! Live entries slide towards the front, in place, so this needs no memory in order to free some.
-//! The replicas stay as they are, and the backups never hear of it.
+//! The replicas stay as they are, and the backups never hear of it. A loose buffer has none yet, so its will be shorter.
 //!
 //! No merge takes a buffer of composites. So one that would be left small is emptied into the open one instead.
 
@@ -11,7 +11,7 @@ use crate::turn::{BATCH_ENTRIES, Turn};
 use scatterback_probes::Mark;
 
 pub(super) struct Compaction {
-    buffer: Handle,
+    pub buffer: Handle,
     /// The offset of the next entry to look at.
     read: usize,
     /// The offset that the next live entry slides to.
@@ -21,7 +21,7 @@ pub(super) struct Compaction {
 
 impl Compaction {
     pub fn start(buffers: &mut Buffers, buffer: Handle) -> Compaction {
-        buffers[buffer].begin_compaction();
+        buffers.begin_compaction(buffer);
         let is_small = buffers[buffer].live_bytes() < buffers.segment_bytes() / 2;
         Compaction {
             empties: is_small && buffers[buffer].holds_composites(),

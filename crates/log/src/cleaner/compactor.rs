@@ -88,6 +88,17 @@ impl Compactor {
         self.job.is_some()
     }
 
+    pub fn victim(&self) -> Option<Handle> {
+        self.job.as_ref().map(|it| it.buffer)
+    }
+
+    /// Does all that is left of the job.
+    pub fn complete(&mut self, store: &mut Store) {
+        if let Some(mut job) = self.job.take() {
+            while !job.advance(store, &mut Turn::longest()) {}
+        }
+    }
+
     /// Begins a turn, or returns `None` if nothing is to be compacted in it.
     #[inline]
     pub fn begin_turn(

@@ -3,6 +3,7 @@
 use crate::memory::Memory;
 use crate::store::{Buffer, BufferId, Buffers, Handle, SlotGroup, Stage};
 use crate::tail::Tail;
+use scatterback_probes::Mutant;
 use std::collections::BTreeSet;
 
 /// One merge may produce so many buffers, and take so many. More victims at once sort the entries
@@ -47,7 +48,15 @@ impl<'a> Candidates<'a> {
         };
         let score =
             |it: &Buffer| self.score(it.memory_garbage(), it.live_bytes(), it.compacted_at());
+        let is_loose = |&(handle, it): &(Handle, &Buffer)| {
+            it.is_loose()
+                && it.stage() == Stage::Side
+                && it.pins().bytes == 0
+                && self.pinned != Some(handle)
+                && !Mutant::ReplayedGarbageWaits.is_on()
+        };
         self.iter()
+            .chain(self.buffers.iter().filter(is_loose))
             .filter(|(_, it)| it.memory_garbage() as f64 > share / 4.0 * it.held().len() as f64)
             .map(|(handle, buffer)| (handle, score(buffer)))
             .max_by(|(_, one), (_, other)| one.total_cmp(other))

@@ -50,7 +50,7 @@ pub fn inherit_watermark(log: &mut Log, theirs: Option<Watermark>) {
     let before = *watermark(log);
     restore_watermark(log, theirs);
     if *watermark(log) != before {
-        log.replay.note_unfinished();
+        log.replay.sides.is_unfinished = true;
     }
 }
 

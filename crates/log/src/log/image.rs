@@ -19,6 +19,7 @@ pub fn is_at_rest(log: &Log) -> bool {
     let mut buffers = log.store.buffers().iter();
     log.is_saved(log.last_seq())
         && log.disk_log.is_settled()
+        && log.replay.sides.is_at_rest()
         && !log.store.has_dropped()
         && buffers.all(|(_, it)| matches!(it.stage(), Stage::Head | Stage::Closed))
 }

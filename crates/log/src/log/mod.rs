@@ -5,6 +5,7 @@ mod config;
 pub mod dates;
 mod gap;
 pub mod image;
+pub mod lots;
 mod overhead;
 mod rollback;
 mod size;
@@ -18,7 +19,7 @@ pub use rollback::Prefix;
 pub use stranded::drop_unsaved;
 
 use crate::cleaner::{Compactor, Merger};
-use crate::disk_log::{DiskLog, Revision, RevisionId};
+use crate::disk_log::{DiskLog, Revision, RevisionId, Role};
 use crate::memory::{Allowance, AppendError, Backpressure, Budget, Memory, Purpose, Record, Usage};
 use crate::observers::{DueCursor, DueHashes, Observers, OrphanCandidates, ReceiptCursor};
 use crate::remains::Remains;
@@ -543,7 +544,7 @@ impl Log {
         self.disk_log.take_revision()
     }
 
-    /// Says that a recovery would now read the revision's `added`, and no longer its `removed`.
+    /// Says that the revision has had the effect that its [`Role`] asks for.
     pub fn revision_done(&mut self, id: RevisionId) {
         if self.disk_log.finish(self.store.buffers_mut(), id) {
             self.sweeper.check_tombstones_again();
@@ -679,23 +680,15 @@ impl Log {
         self.store.get(slot, key).map(Encoded::seq)
     }
 
-    /// Offers all that was replayed as revisions, and returns those that are not done yet. When
+    /// Offers all that was replayed outside any [lot](lots) as revisions, and returns those that are not done yet. When
     /// they are, this log on disk no longer needs the logs that were replayed.
     pub fn finish_replay(&mut self) -> Vec<RevisionId> {
-        // While writes are being dropped, any garbage may yet return.
-        let is_pinned = |it| self.tail.is_dropping() || Some(it) == self.sweeper.visiting();
-        (self.replay).finish(self.store.buffers_mut(), &mut self.disk_log, is_pinned)
+        lots::finish(self)
     }
 
     /// Offers a revision that changes nothing. When it is done, a digest from after now is saved.
     pub fn renew_digest(&mut self) -> RevisionId {
-        (self.disk_log).offer_replayed(self.store.buffers_mut(), Vec::new())
-    }
-
-    /// As [`Self::finish_replay`], but later, so that buffers which held only dropped slots are
-    /// never copied.
-    pub fn finish_replay_once_dropped(&mut self) {
-        self.replay.defer_finish();
+        (self.disk_log).offer_replayed(self.store.buffers_mut(), Vec::new(), Role::Whole)
     }
 
     /// Over the next turns, drops these slots' entries whose numbers are not above `up_to`. They
@@ -873,11 +866,7 @@ impl Log {
             if self.tail.is_dropping() || self.store.release_dropped() {
                 return true;
             }
-            if self.replay.take_deferred_finish() {
-                self.finish_replay();
-            }
-            let (buffers, pinned) = (self.store.buffers_mut(), self.sweeper.visiting());
-            if (self.replay).free_discarded(buffers, &mut self.disk_log, pinned) {
+            if lots::free_some(self) {
                 self.sweeper.check_tombstones_again();
                 return true;
             }

@@ -52,6 +52,8 @@ impl Prefix {
         log.observers.scars.end_holds(None);
         log.locks = Default::default();
         log.forget_settled();
+        super::lots::set(log, Vec::new());
+        super::lots::discard_once_dropped(log);
 
         log.tail.release_saves(Holder::Reader);
         log.tail.release_saves(Holder::Clock);
@@ -79,7 +81,7 @@ impl Prefix {
         }
         let revision = log.renew_digest();
         if !Mutant::DropSourcesUnlinked.is_on() {
-            log.replay.wait_for(revision);
+            log.replay.sides.wait_for(revision);
         }
         (prefix, revision)
     }

@@ -74,10 +74,13 @@ fn can_drop(log: &mut Log) -> bool {
         leaving += entry.len();
         match undoing.predecessor {
             Predecessor::Nothing => {}
-            Predecessor::InPlace(it) if log.replay.has_discarded(store.buffers().unpack(it).0) => {
+            Predecessor::InPlace(it)
+                if log.replay.sides.has_discarded(store.buffers().unpack(it).0) =>
+            {
                 return false;
             }
             Predecessor::InPlace(it) => returning += store.entry(it).len(),
+            Predecessor::Copied(it) if it.is_lost_on_disk => return false,
             Predecessor::Copied(it) => copied += it.bytes() + it.chain.encoded_bytes(),
         }
     }

@@ -47,7 +47,7 @@ fn start_or_advance_merge(
     let has_memory = !is_compacting || !Compactor::is_behind(&memory);
     let room_to_grow = log.budget.room_to_grow(&memory);
     let backlog = (log.merger).backlog(&memory, &log.disk_log, room_to_grow, is_last_resort);
-    let backlog = backlog.without(|| log.replay.garbage_bytes(log.store.buffers()));
+    let backlog = backlog.without(|| log.replay.sides.garbage_bytes(log.store.buffers()));
     if !log.is_winding_down && log.merger.wants_victims(backlog, &log.disk_log, wall_ms) {
         let (buffers, pinned) = (log.store.buffers(), log.sweeper.visiting());
         let candidates = Candidates::new(buffers, &log.tail, pinned, log.memory());
@@ -69,24 +69,20 @@ fn start_or_advance_merge(
     )
 }
 
-/// The head and the replayed buffers are out of the cleaner's reach. Closes them if they hold
+/// The head and the replays' open buffers are out of the cleaner's reach. Closes them if they hold
 /// more than `garbage_max`, and returns whether they did.
 fn close_open_buffers(log: &mut Log, garbage_max: usize) -> bool {
     let memory = log.memory();
     let is_short = memory.shortfall(memory.slack_bytes() / 4 + memory.limits.segment_bytes) > 0;
     let buffers = log.store.buffers_mut();
     let closes_head = (log.tail.head()).is_some_and(|it| buffers[it].disk_garbage() > garbage_max);
-    let offers_replayed = is_short && log.replay.garbage_bytes(buffers) > garbage_max;
     if closes_head {
         log.tail.close_head(buffers);
     }
-    if offers_replayed {
-        Mark::ReplayOfferedEarly.hit();
-        (log.replay).offer(buffers, &mut log.disk_log, |it| {
-            Some(it) == log.sweeper.visiting()
-        });
-    }
-    buffers.close_composites(Some(garbage_max)) || closes_head || offers_replayed
+    let each_max = garbage_max.min(buffers.segment_bytes() / 4);
+    let closes_replayed =
+        is_short && (log.replay.sides).close(buffers, |_, it| it.memory_garbage() > each_max);
+    buffers.close_composites(Some(garbage_max)) || closes_head || closes_replayed
 }
 
 /// Returns whether there is more to sweep at once.

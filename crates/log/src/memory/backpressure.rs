@@ -6,7 +6,7 @@ use crate::store::Buffers;
 use scatterback_probes::Mark;
 
 /// Only the cleaner may take the last so many handles, since it needs some in order to free others.
-const CLEANER_HANDLES: usize = 64;
+pub(crate) const CLEANER_HANDLES: usize = 64;
 
 #[derive(Default)]
 pub(crate) struct Backpressure {

@@ -22,7 +22,7 @@
 mod backpressure;
 mod budget;
 
-pub(crate) use backpressure::Backpressure;
+pub(crate) use backpressure::{Backpressure, CLEANER_HANDLES};
 pub use budget::AppendError;
 pub(crate) use budget::{Allowance, Budget, Purpose, Record};
 

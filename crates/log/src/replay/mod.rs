@@ -1,29 +1,29 @@
 //! Takes in the entries of another master's log, in any order.
 //!
-//! Replayed entries go to side buffers, which later join the log on disk as revisions. Keys that
+//! Replayed entries go to [`sides`], which later join the log on disk as revisions. Keys that
 //! clients ask for are looked up ahead of the replay, and [`settled`] remembers which.
 
 mod patches;
 mod settled;
 mod shedder;
+mod sides;
 
 pub(crate) use shedder::Shedder;
+pub use sides::Lot;
+pub(crate) use sides::{Offer, Sides};
 
-use crate::disk_log::{DiskLog, RevisionId};
+use crate::disk_log::DiskLog;
 use crate::memory::{Backpressure, Budget};
 use crate::observers::Observers;
 use crate::store::damage::Verify;
-use crate::store::{Buffer, Buffers, Handle, KeyHash, Store};
-use crate::turn::{BATCH_ENTRIES, FREED_BYTES_PER_TURN};
+use crate::store::{KeyHash, Store};
+use crate::turn::BATCH_ENTRIES;
 use patches::HeldPatches;
 use scatterback_format::entry::{Corrupt, Encoded, Entry, Kind};
 use scatterback_format::patch;
 use scatterback_probes::Mutant;
 use scatterback_protocol::{AssignmentId, Seq, Slot};
 use settled::{Settled, Verdict};
-
-/// Each revision costs a change of head, but its buffers count for nothing until all are copied.
-const BUFFERS_PER_REVISION: usize = 8;
 
 /// What applying a key's patches costs besides its size, in bytes replayed.
 const PATCHING_BYTES: usize = 512;
@@ -76,21 +76,13 @@ pub(crate) struct Arrivals {
 }
 
 pub(crate) struct Replay {
-    /// The side buffers that no revision has offered yet. The last one is open.
-    buffers: Vec<Handle>,
-    /// Side buffers without live entries, which wait for [`Self::free_discarded`].
-    discarded: Vec<Handle>,
-    /// The revisions that have offered replayed buffers, and may not be done yet.
-    revisions: Vec<RevisionId>,
+    pub sides: Sides,
     settled: Settled,
     patches: HeldPatches,
     arrivals: Arrivals,
     added_bytes: u64,
     /// The replay has met an entry that a look-up should have found.
     is_contradicted: bool,
-    /// Something has been replayed since the last [`Self::finish`].
-    is_unfinished: bool,
-    is_finish_deferred: bool,
     /// Something has been replayed since the last [`Self::take_activity`].
     was_active: bool,
 }
@@ -98,16 +90,12 @@ pub(crate) struct Replay {
 impl Replay {
     pub fn new(memory_bytes: usize) -> Replay {
         Replay {
-            buffers: Vec::new(),
-            discarded: Vec::new(),
-            revisions: Vec::new(),
+            sides: Sides::default(),
             settled: Settled::new(memory_bytes),
             patches: HeldPatches::default(),
             arrivals: Arrivals::default(),
             added_bytes: 0,
             is_contradicted: false,
-            is_unfinished: false,
-            is_finish_deferred: false,
             was_active: false,
         }
     }
@@ -115,11 +103,6 @@ impl Replay {
     /// What replays have ever added to the live bytes.
     pub fn added_bytes(&self) -> u64 {
         self.added_bytes
-    }
-
-    /// The garbage that is out of the cleaner's reach until [`Self::offer`] is called.
-    pub fn garbage_bytes(&self, buffers: &Buffers) -> usize {
-        buffers.sum(&self.buffers, Buffer::disk_garbage)
     }
 
     /// The caller must ask for these after each [`Self::replay`] and [`Self::settle`].
@@ -143,10 +126,10 @@ impl Replay {
         bytes_max: usize,
         wanted: impl Fn(Slot, AssignmentId, Seq) -> bool,
     ) -> Result<usize, ReplayError> {
-        (self.is_unfinished, self.was_active) = (true, true);
+        (self.sides.is_unfinished, self.was_active) = (true, true);
         let (goal, mut consumed) = (bytes_max.max(1).min(entries.len()), 0);
         let outcome = self.replay_batches(target, (entries, goal), wanted, &mut consumed);
-        if let Some(&open) = self.buffers.last() {
+        if let Some(open) = self.sides.recent() {
             target.store.buffers_mut()[open].checksum();
         }
         match consumed {
@@ -158,7 +141,7 @@ impl Replay {
     /// Holds the sound patches that a look-up has found, even if there is no room. Their key cannot be
     /// settled without them (rule: settled-with-its-entry).
     pub fn hold_found(&mut self, target: &mut Target, found: &[u8]) {
-        (self.is_unfinished, self.was_active) = (true, true);
+        (self.sides.is_unfinished, self.was_active) = (true, true);
         for patch in patches::walk(found) {
             let (index, slot) = (target.store.index(), patch.slot());
             let logged = target.store.get(slot, patch.key()).map(Encoded::seq);
@@ -186,7 +169,7 @@ impl Replay {
         let patched = newest.and_then(|it| self.patches.applied_to(hash, it));
         let entry = patched.as_deref().map(patches::parse).or(entry);
         let unplaced = entry.filter(|&entry| self.add(target, entry, hash).is_err());
-        self.is_unfinished |= entry.is_some();
+        self.sides.is_unfinished |= entry.is_some();
         let logged = target.store.get(slot, key).map(Encoded::seq);
         let verdict = Verdict {
             seq: logged.max(entry.map(Encoded::seq)).unwrap_or_default(),
@@ -230,7 +213,7 @@ impl Replay {
             );
             let patched = logged.and_then(|it| self.patches.applied_to(hash, it));
             if let Some(bytes) = &patched {
-                (self.is_unfinished, self.was_active) = (true, true);
+                (self.sides.is_unfinished, self.was_active) = (true, true);
                 self.add(target, patches::parse(bytes), hash)?;
             }
             *bytes_left =
@@ -258,7 +241,7 @@ impl Replay {
             .get(slot, key)
             .filter(|it| it.kind() != Kind::Tombstone);
         if let Some(bytes) = logged.and_then(|it| self.patches.salvaged(hash, it)) {
-            (self.is_unfinished, self.was_active) = (true, true);
+            (self.sides.is_unfinished, self.was_active) = (true, true);
             self.add(target, patches::parse(&bytes), hash)?;
         }
         let logged = target.store.get(slot, key);
@@ -273,86 +256,6 @@ impl Replay {
 
     pub fn forget_settled(&mut self) {
         self.settled.clear();
-    }
-
-    /// Offers all that was replayed, and returns the revisions that are not done yet.
-    pub fn finish(
-        &mut self,
-        buffers: &mut Buffers,
-        disk_log: &mut DiskLog,
-        is_pinned: impl Fn(Handle) -> bool,
-    ) -> Vec<RevisionId> {
-        if std::mem::take(&mut self.is_unfinished) {
-            self.offer(buffers, disk_log, is_pinned);
-        }
-        self.revisions.retain(|&id| disk_log.is_pending(id));
-        self.revisions.clone()
-    }
-
-    /// No replay is finished before this revision is done.
-    pub fn wait_for(&mut self, revision: RevisionId) {
-        self.revisions.push(revision);
-    }
-
-    /// The next [`Self::finish`] is to offer a revision, even if nothing has been replayed.
-    pub fn note_unfinished(&mut self) {
-        self.is_unfinished = true;
-    }
-
-    pub fn defer_finish(&mut self) {
-        self.is_finish_deferred = self.is_unfinished;
-    }
-
-    pub fn take_deferred_finish(&mut self) -> bool {
-        std::mem::take(&mut self.is_finish_deferred)
-    }
-
-    /// Offers the side buffers as revisions. One without live entries is discarded instead,
-    /// unless it `is_pinned`.
-    pub fn offer(
-        &mut self,
-        buffers: &mut Buffers,
-        disk_log: &mut DiskLog,
-        is_pinned: impl Fn(Handle) -> bool,
-    ) {
-        let mut sides = std::mem::take(&mut self.buffers);
-        sides.retain(|&handle| {
-            let is_kept = buffers[handle].live_entries() + buffers[handle].pins().bytes > 0
-                || is_pinned(handle);
-            if !is_kept {
-                self.discarded.push(handle);
-            }
-            is_kept
-        });
-        // Even with nothing to add, a revision must wait for the writes to which replayed entries
-        // lost.
-        let nothing = sides.is_empty().then_some(&[][..]);
-        for added in sides.chunks(BUFFERS_PER_REVISION).chain(nothing) {
-            let id = disk_log.offer_replayed(buffers, added.to_vec());
-            self.revisions.push(id);
-        }
-    }
-
-    /// Whether this buffer will never be on disk.
-    pub fn has_discarded(&self, buffer: Handle) -> bool {
-        self.discarded.contains(&buffer)
-    }
-
-    /// Frees one turn's share of the discarded buffers, and returns whether there were any.
-    pub fn free_discarded(
-        &mut self,
-        buffers: &mut Buffers,
-        disk_log: &mut DiskLog,
-        pinned: Option<Handle>,
-    ) -> bool {
-        let mut freed = 0;
-        while freed < FREED_BYTES_PER_TURN
-            && let Some(place) = self.discarded.iter().rposition(|&it| Some(it) != pinned)
-        {
-            freed += buffers.segment_bytes();
-            disk_log.discard_replayed(buffers, self.discarded.swap_remove(place));
-        }
-        freed > 0
     }
 
     fn replay_batches(
@@ -413,7 +316,7 @@ impl Replay {
         for &(_, hash) in batch {
             store.index().prefetch(hash);
         }
-        let open = self.buffers.last().map(|&open| &store.buffers()[open]);
+        let open = self.sides.recent().map(|open| &store.buffers()[open]);
         let mut room = 0;
         let sound = batch.iter().take_while(|(entry, _)| {
             if let Some(open) = open {
@@ -458,7 +361,7 @@ impl Replay {
 
         let store = &mut *target.store;
         let live_before = store.footprint().live_bytes() as u64;
-        let side = (store.buffers_mut()).side_with_room(&mut self.buffers, entry.len());
+        let side = (self.sides).with_room(store.buffers_mut(), hash.slot, entry.len());
         let location = store.push(side, entry.len(), |out| entry.copy_to(assignment, out));
         store.link(hash, old, location, target.observers);
         target.disk_log.note_replayed(entry.len());
@@ -584,10 +487,16 @@ mod tests {
         replay_all(&mut replay, &mut it, &encode(string(b"key", b"old"), 1)).unwrap();
         it.tail.skip_past(replay.take_arrivals().highest_seq);
         it.set(b"key", b"new");
-        let pending = replay.finish(it.store.buffers_mut(), &mut it.disk_log, |_| false);
+        let pending = replay.sides.finish(&mut Offer {
+            buffers: it.store.buffers_mut(),
+            disk_log: &mut it.disk_log,
+            is_pinned: &|_| false,
+        });
         let revision = it.disk_log.take_revision().unwrap();
         assert_eq!((pending, revision.added), (vec![revision.id], vec![]));
-        assert!(replay.free_discarded(it.store.buffers_mut(), &mut it.disk_log, None));
+        assert!(
+            (replay.sides).free_discarded(it.store.buffers_mut(), &mut it.disk_log, |_, _| false)
+        );
         assert_eq!(it.disk_log.planned_bytes(), it.disk_log.bytes());
     }
 }

@@ -5,6 +5,8 @@
 //!               +--> Closed -+
 //! Side --join---+            +--> Victim --> removed
 //! ```
+//!
+//! A side buffer may also be compacted while it is *loose*: it has all its replayed entries, and is not offered yet.
 
 use super::chain::{Chain, Pins};
 use super::damage::{self, Verify};
@@ -52,6 +54,7 @@ pub struct Buffer {
     held: Range<usize>,
     disk_bytes: usize,
     matches_disk: bool,
+    is_loose: bool,
     live_bytes: usize,
     live_entries: usize,
     live_tombstones: usize,
@@ -79,6 +82,7 @@ impl Buffer {
             held: 0..0,
             disk_bytes: 0,
             matches_disk: true,
+            is_loose: false,
             live_bytes: 0,
             live_entries: 0,
             live_tombstones: 0,
@@ -320,13 +324,48 @@ impl Buffer {
         self.change_stage(Stage::Side, Stage::Closed);
     }
 
+    pub fn is_loose(&self) -> bool {
+        self.is_loose
+    }
+
+    /// Nothing more will be replayed into it.
+    pub fn loosen(&mut self) {
+        self.finish_side();
+        self.is_loose = true;
+    }
+
+    /// Its replicas will hold what it holds now. Returns how much shorter compaction has made them.
+    pub fn fasten(&mut self) -> usize {
+        assert_eq!(self.stage, Stage::Side);
+        self.is_loose = false;
+        if !std::mem::replace(&mut self.matches_disk, true) {
+            self.summed = (0, 0);
+        }
+        std::mem::replace(&mut self.disk_bytes, self.held.end) - self.held.end
+    }
+
+    /// Its garbage is about to be squeezed out, and will never be on a disk. Returns the memory that this frees.
+    pub(super) fn forget_garbage(&mut self) -> usize {
+        assert!(self.is_loose);
+        let freed = self.dead_key_bytes();
+        (self.dead_keys, self.highest_seq) = Default::default();
+        freed
+    }
+
+    fn stage_at_rest(&self) -> Stage {
+        match self.is_loose {
+            true => Stage::Side,
+            false => Stage::Closed,
+        }
+    }
+
     pub fn begin_compaction(&mut self) {
-        self.change_stage(Stage::Closed, Stage::Compacting);
+        self.change_stage(self.stage_at_rest(), Stage::Compacting);
         self.matches_disk = false;
     }
 
     pub fn end_compaction(&mut self, clock: u64) {
-        self.change_stage(Stage::Compacting, Stage::Closed);
+        self.change_stage(Stage::Compacting, self.stage_at_rest());
         self.compacted_at = clock;
         self.compactions += 1;
     }
@@ -415,6 +454,9 @@ impl Buffer {
     #[inline]
     pub(super) fn slide(&mut self, entry: Range<usize>, to: usize) {
         assert!(self.stage == Stage::Compacting && to <= entry.start);
+        if self.is_loose {
+            self.highest_seq = self.highest_seq.max(self.entry(entry.start).seq());
+        }
         self.region.copy_within(entry, to);
     }
 

@@ -57,6 +57,8 @@ impl DeadKeyFilter {
             if id != self.unvisited.start {
                 (self.unvisited.start, self.counted) = (id, 0);
             }
+            // A loose buffer may have forgotten its keys. Any that it has now died after this visit began.
+            self.counted = self.counted.min(keys.len());
             let end = keys.len().min(self.counted + KEYS_PER_STEP);
             for &fingerprint in &keys[self.counted..end] {
                 let (word, bits) = self.place(fingerprint);

@@ -231,6 +231,11 @@ impl Tail {
         victims.is_empty() || self.undo.copy_from(store, victims)
     }
 
+    /// See [`UndoLog::refers_to`].
+    pub fn refers_to(&self, buffers: &Buffers, handle: Handle) -> bool {
+        self.undo.refers_to(buffers, handle)
+    }
+
     /// See [`UndoLog::replaced_bytes`].
     pub fn replaced_bytes(&self, buffers: &Buffers, victims: &[Handle]) -> Vec<usize> {
         self.undo.replaced_bytes(buffers, victims)

@@ -40,6 +40,8 @@ pub struct SavedCopy {
     entry: Box<[u8]>,
     /// The buffers whose replicas hold it.
     pub chain: Chain,
+    /// Or rather, it was squeezed out of its buffer before that had any (rule: copies-come-in-lots).
+    pub is_lost_on_disk: bool,
 }
 
 impl SavedCopy {
@@ -57,9 +59,13 @@ impl Copies {
         let entry = buffers.entry(location).bytes();
         if self.bytes + entry.len() <= COPIED_BYTES_MAX && !self.entries.contains_key(&by) {
             self.bytes += entry.len();
-            let (entry, chain) = (entry.into(), buffers.holders(location));
-            self.entries
-                .insert(by, Arc::new(SavedCopy { entry, chain }));
+            let copy = SavedCopy {
+                entry: entry.into(),
+                chain: buffers.holders(location),
+                is_lost_on_disk: buffers[buffers.unpack(location).0].is_loose()
+                    && !Mutant::ReviveUncopiedEntry.is_on(),
+            };
+            self.entries.insert(by, Arc::new(copy));
         }
     }
 
@@ -178,6 +184,15 @@ impl UndoLog {
             }
         }
         true
+    }
+
+    /// Whether an unsaved write has replaced an entry that is still in this buffer.
+    pub fn refers_to(&self, buffers: &Buffers, handle: Handle) -> bool {
+        let mut replaced = self
+            .notes
+            .iter()
+            .filter_map(|it| it.before.find(buffers).ok()?);
+        replaced.any(|it| buffers.unpack(it).0 == handle)
     }
 
     /// Steps back from a key's newest entry, at `location`, to the last that is saved. If that is no longer in the

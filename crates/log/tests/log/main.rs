@@ -2,6 +2,7 @@
 
 mod basics;
 mod full;
+mod lots;
 mod model;
 mod patches;
 mod takeovers;

@@ -8,7 +8,9 @@ use scatterback_format::entry::Encoded;
 use scatterback_log::{
     AppendError, Appended, BufferId, Config, Entry, Kind, Log, ReplayError, Revision,
 };
-use scatterback_log::{RevisionId, SlotState, Ties, Write, entries, whole_records};
+use scatterback_log::{
+    Lot, RevisionId, Role, SlotState, Ties, Write, entries, lots, whole_records,
+};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::{AssignmentId, Seq, Slot, SlotRange, checksum::checksum};
 use std::collections::{BTreeMap, VecDeque};
@@ -40,6 +42,9 @@ struct Master {
     /// Each with the number that must be saved first.
     revisions: Vec<(Revision, Seq)>,
     awaited: Vec<RevisionId>,
+    /// The lots that have more to offer, and the copies that wait for the rest of theirs.
+    offering: Vec<Lot>,
+    staged: BTreeMap<BufferId, (Lot, Vec<u8>)>,
     /// How many bytes of each buffer were dropped unsaved.
     dropped: BTreeMap<BufferId, usize>,
 }
@@ -54,6 +59,8 @@ struct World {
     edits: bool,
     /// The unsaved records are dropped now and then (rule: stranded-writes-are-dropped).
     drops: bool,
+    /// Replayed entries are copied a few buffers at a time, while the writes go on (rule: copies-come-in-lots).
+    has_lots: bool,
     wall_ms: u64,
     assignments: [AssignmentId; 4],
     master: Master,
@@ -78,7 +85,7 @@ fn no_saved_write_is_lost_and_no_deleted_key_returns() {
         BufferCompacted,
         BuffersMerged,
         WriteHeldForCleaner,
-        ReplayOfferedEarly,
+        ReplayedBufferCompacted,
     ]
     .iter()
     .chain(&tombstones)
@@ -125,6 +132,27 @@ fn dropping_the_unsaved_records_leaves_exactly_the_saved_ones() {
 }
 
 #[test]
+fn nothing_is_lost_although_replayed_buffers_are_cleaned_before_they_are_copied() {
+    let run = |seed| {
+        World {
+            has_lots: true,
+            drops: seed % 2 == 1,
+            edits: seed % 3 == 1,
+            ..World::new(seed)
+        }
+        .run()
+    };
+    for seed in 0..std::env::var("SEEDS").map_or(200, |seeds| seeds.parse().unwrap()) {
+        run(seed).unwrap_or_else(|error| panic!("seed {seed}: {error}"));
+    }
+    assert!(Mark::ReplayedBufferCompacted.take_hits() > 1000);
+    Mutant::activate(Some(Mutant::ReviveUncopiedEntry));
+    assert!(
+        (0..200).any(|seed| !std::panic::catch_unwind(|| run(seed)).is_ok_and(|it| it.is_ok()))
+    );
+}
+
+#[test]
 fn a_tombstone_dropped_too_soon_is_noticed() {
     for mutant in [
         Mutant::TombstoneDroppedEarly,
@@ -163,6 +191,8 @@ impl Master {
             in_flight: VecDeque::new(),
             revisions: Vec::new(),
             awaited: Vec::new(),
+            offering: Vec::new(),
+            staged: BTreeMap::new(),
             dropped: BTreeMap::new(),
         }
     }
@@ -199,6 +229,7 @@ impl World {
             unsaved: BTreeMap::new(),
             edits: false,
             drops: false,
+            has_lots: false,
         }
     }
 
@@ -429,10 +460,18 @@ impl World {
 
     fn revise(&mut self) {
         let master = &mut self.master;
+        if master.state == SlotState::Replayed
+            && let Some(at) = self.rng.choice(0..master.offering.len())
+            && let Some(awaited) = lots::copy(&mut master.log, master.offering[at], 2)
+        {
+            master.offering.swap_remove(at);
+            master.awaited.extend(awaited);
+        }
         let Some(position) = self.rng.choice(0..master.revisions.len()) else {
             return;
         };
-        if !master.log.is_saved(master.revisions[position].1) {
+        let (revision, after) = &master.revisions[position];
+        if !matches!(revision.role, Role::PartOf(_)) && !master.log.is_saved(*after) {
             return;
         }
         let (revision, _) = master.revisions.swap_remove(position);
@@ -445,12 +484,18 @@ impl World {
                 (whole_records(bytes), checksum(bytes)),
                 ((side.length, side.highest_seq), side.checksum)
             );
-            master.disk.insert(side.buffer, bytes.to_vec());
+            match revision.role {
+                Role::PartOf(lot) => _ = master.staged.insert(side.buffer, (lot, bytes.to_vec())),
+                _ => _ = master.disk.insert(side.buffer, bytes.to_vec()),
+            }
         }
+        let is_complete = |_: &_, it: &mut (Lot, _)| revision.role == Role::Completes(it.0);
+        let joining = master.staged.extract_if(.., is_complete);
+        master.disk.extend(joining.map(|(id, it)| (id, it.1)));
         for buffer in revision.removed {
             let (saved, dropped) = (master.disk.remove(&buffer), master.dropped.remove(&buffer));
             assert!(
-                saved.is_some() || dropped.is_some(),
+                saved.is_some() || dropped.is_some() || master.staged.remove(&buffer).is_some(),
                 "only buffers on disk are removed"
             );
         }
@@ -486,6 +531,16 @@ impl World {
 
     fn replay(&mut self) -> Outcome {
         let master = &mut self.master;
+        if self.has_lots {
+            let lot_of = |first: Slot| {
+                (
+                    SlotRange { first, last: first },
+                    Lot(first.index() as u64 / 2),
+                )
+            };
+            lots::set(&mut master.log, SLOTS.iter().map(lot_of).collect());
+            master.offering = vec![Lot(0), Lot(1)];
+        }
         let outcome = match self.rng.choice(0..master.unreplayed.len()) {
             Some(position) => {
                 let page = &mut master.unreplayed[position];
@@ -496,7 +551,9 @@ impl World {
         };
         match outcome {
             Ok(true) => {
-                master.awaited = master.log.finish_replay();
+                if !self.has_lots {
+                    master.awaited = master.log.finish_replay();
+                }
                 master.enter(SlotState::Replayed);
                 return compare(&self.saved, &contents(&self.master.log));
             }
@@ -514,7 +571,10 @@ impl World {
     }
 
     fn drop_sources(&mut self) {
-        if self.master.state == SlotState::Replayed && self.master.awaited.is_empty() {
+        if self.master.state == SlotState::Replayed
+            && self.master.awaited.is_empty()
+            && self.master.offering.is_empty()
+        {
             self.master.sources.clear();
             self.master.enter(SlotState::Owned);
         }

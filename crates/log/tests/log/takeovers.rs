@@ -160,7 +160,7 @@ fn slots_that_go_home_uncopied_are_freed_a_little_in_each_turn() {
     let mut heir = Master::new(64 << 20, 1 << 20, SlotState::Replaying);
     heir.replay(&large_master()).unwrap();
     heir.log.drop_slots(SlotRange::ALL);
-    heir.log.finish_replay_once_dropped();
+    scatterback_log::lots::discard_once_dropped(&mut heir.log);
     let mut used = heir.log.usage().used_bytes;
     assert!(used > 32 << 20);
     for _ in 0..1000 {

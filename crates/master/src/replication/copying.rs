@@ -12,7 +12,9 @@ use crate::{Config, Turn};
 use bytes::Bytes;
 use scatterback_log::Log;
 use scatterback_probes::Mark;
-use scatterback_protocol::copies::{BackupId, Transfer, Transfers};
+use scatterback_protocol::copies::{
+    BackupId, RUNNING_MAX, Transfer, Transfers, takeover_running_max,
+};
 use scatterback_protocol::map::{ClusterMap, Member};
 use scatterback_protocol::message::{CopyOrder, CopyOutcome, CopyReport, Origin, Purpose};
 use scatterback_protocol::{Addr, Average, COPIES, LogId, SegmentId, Time, Timing};
@@ -20,13 +22,6 @@ use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-/// Segments being copied at once, for each purpose, so that repairs, moves and the cleaner cannot
-/// hold each other up.
-const RUNNING_MAX: usize = 4;
-/// Each copy waits for a round trip and a sync at every chunk, so those few would leave a takeover's link
-/// idle. It may run one for so many nodes, up to the second number, as fast as the link allows.
-const NODES_PER_COPY: usize = 4;
-const TAKEOVER_RUNNING_MAX: usize = 32;
 /// A copy that takes this many times as long as is usual goes to another backup. An equal share of
 /// the copies would let one slow disk decide when there are three of everything again.
 const SLOW_COPY_FACTOR: u32 = 4;
@@ -371,7 +366,7 @@ impl Queue {
 
     /// Returns when the link has room again, if that is what holds the next one back.
     fn start_more(&mut self, link: &mut LinkPace, segments: &Segments, turn: &Turn) -> Time {
-        let most = (turn.map.members.len() / NODES_PER_COPY).min(TAKEOVER_RUNNING_MAX);
+        let most = takeover_running_max(turn.map);
         while self.running.len() < most {
             if link.room(turn.now) == 0 {
                 return link.note_asked(0, turn.now);

@@ -422,17 +422,16 @@ impl Replication {
         }
     }
 
-    /// Takes in what the backups have confirmed. Returns the revisions that are now part of the log
-    /// on disk.
+    /// Takes in what the backups have confirmed. Returns the revisions that are done now.
     pub fn count_confirmations(&mut self, log: &mut Log, now: Time) -> Vec<RevisionId> {
         self.chain.count_confirmations(log, &self.placement, now);
         self.chain.confirm_reads();
         self.chain.review_rest(now);
+        let mut done = self.segments.take_copied_parts();
         if self.chain.has_saved_its_digest() {
-            self.segments.take_published()
-        } else {
-            Vec::new()
+            done.extend(self.segments.take_published());
         }
+        done
     }
 
     /// Sends what is new in the log, and returns when to be called again.

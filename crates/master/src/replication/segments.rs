@@ -3,11 +3,11 @@
 //!
 //! Side segments are *staged* until they have three copies, then *published* by the next head's
 //! digest, in the same step that drops the segments they replace. A crash at any point leaves one
-//! whole set.
+//! whole set. A takeover's stay staged until all of its lot have their copies (rule: copies-come-in-lots).
 
 use crate::Turn;
 use bytes::Bytes;
-use scatterback_log::{BufferId, Log, RevisionId};
+use scatterback_log::{BufferId, Log, Lot, RevisionId, Role};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::ClusterId;
 use scatterback_protocol::copies::BackupId;
@@ -33,6 +33,8 @@ pub struct Segments {
     last_id: SegmentId,
     /// Revisions that wait for their copies, or for a change of head.
     staged: Vec<Staged>,
+    /// The parts of each lot that are done. Their segments stay staged, unless a merge replaces them.
+    copied: BTreeMap<Lot, Vec<SegmentId>>,
     /// In a digest whose head does not count yet.
     published: Vec<RevisionId>,
     /// The last head whose digest added the copies of a takeover.
@@ -94,6 +96,8 @@ enum Kind {
 
 struct Staged {
     revision: RevisionId,
+    /// Such a revision is not published.
+    part_of: Option<Lot>,
     added: Vec<SegmentId>,
     removed: Vec<BufferId>,
     /// The cleaner has dropped entries that writes up to this one replaced, so those must be saved
@@ -116,6 +120,7 @@ impl Segments {
             all: BTreeMap::new(),
             last_id: SegmentId(0),
             staged: Vec::new(),
+            copied: BTreeMap::new(),
             published: Vec::new(),
             last_inheriting: SegmentId(0),
             retired: VecDeque::new(),
@@ -351,8 +356,19 @@ impl Segments {
                 self.news.push((id, News::LacksCopies));
                 added.push(id);
             }
+            let part_of = match revision.role {
+                Role::Whole => None,
+                Role::PartOf(lot) => Some(lot),
+                Role::Completes(lot) => {
+                    added = self.copied.remove(&lot).unwrap_or_default();
+                    // Only a lot that is given up has such parts. They join the log by themselves.
+                    (self.staged.iter_mut()).for_each(|it| _ = it.part_of.take_if(|it| *it == lot));
+                    None
+                }
+            };
             self.staged.push(Staged {
                 revision: revision.id,
+                part_of,
                 added,
                 removed: revision.removed,
                 after: last_appended,
@@ -370,9 +386,11 @@ impl Segments {
     ) -> Vec<(SegmentId, Vec<BackupId>)> {
         assert!(self.last_id == SegmentId(0), "no id is used twice");
         (self.last_id, self.staged) = (earlier.last_id, earlier.staged);
+        self.copied = earlier.copied;
         // The segments that these replace are gone already, and will never be part of this log.
         let again = |revision| Staged {
             revision,
+            part_of: None,
             added: Vec::new(),
             removed: Vec::new(),
             after: Seq(0),
@@ -398,7 +416,7 @@ impl Segments {
     /// The first part of the log's [image](scatterback_protocol::image).
     pub fn deed(&self, cluster: ClusterId) -> Deed {
         assert!(
-            self.staged.is_empty() && self.published.is_empty(),
+            self.staged.is_empty() && self.copied.is_empty() && self.published.is_empty(),
             "the log is at rest"
         );
         let image = |it: &Segment| SegmentImage {
@@ -447,6 +465,17 @@ impl Segments {
             last_id: deed.last_segment,
             ..Segments::new(deed.log)
         }
+    }
+
+    /// Returns the parts of lots that have got their copies since the last call.
+    pub fn take_copied_parts(&mut self) -> Vec<RevisionId> {
+        let is_done = |it: &mut Staged| it.part_of.is_some() && it.has_copies(&self.all);
+        let done = self.staged.extract_if(.., is_done).map(|part| {
+            let lot = part.part_of.expect("it is a part");
+            self.copied.entry(lot).or_default().extend(part.added);
+            part.revision
+        });
+        done.collect()
     }
 
     pub fn has_ready_revision(&self, log: &Log) -> bool {
@@ -572,10 +601,14 @@ impl Staged {
         let is_saved = log.is_saved(self.after)
             || is_empty && scatterback_log::dates::is_only_held(log, self.after)
             || Mutant::PublishBeforeSaved.is_on();
-        // A merge may replace an inherited segment before it is published.
+        self.part_of.is_none() && is_saved && self.has_copies(all)
+    }
+
+    fn has_copies(&self, all: &BTreeMap<SegmentId, Segment>) -> bool {
+        // A merge may replace an inherited or a replayed segment before it is published.
         // The last is copied last, so until then one look is enough.
         let mut added = self.added.iter().rev().filter_map(|id| all.get(id));
-        is_saved && added.all(|segment| segment.holders.len() >= COPIES)
+        added.all(|segment| segment.holders.len() >= COPIES)
     }
 }
 

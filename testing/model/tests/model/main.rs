@@ -15,6 +15,7 @@ mod scars;
 mod steady;
 mod switches;
 mod trades;
+mod unlisted;
 mod waiters;
 mod will;
 mod witnesses;

@@ -16,6 +16,7 @@ mod counts;
 mod cut_links;
 mod cuts;
 mod dates;
+mod dead_logs;
 mod drains;
 mod dropped_writes;
 mod ends;

@@ -3,10 +3,10 @@
 use crate::races::{self, setup, setup_in_memory};
 use crate::stage::{threads, try_play, without_spares};
 use crate::{
-    circles, clocks, commits, convoys, cuts, dates, ends, events, exits, functions, handovers,
-    hidden_pauses, jobs, juries, late, limits, losses, messages, old_stores, on_demand, pulses,
-    racks, room, salvage, scars, second_ends, side_ports, steady_time, stranded, torn, trades,
-    witnesses, woken,
+    circles, clocks, commits, convoys, cuts, dates, dead_logs, ends, events, exits, functions,
+    handovers, hidden_pauses, jobs, juries, late, limits, losses, messages, old_stores, on_demand,
+    pulses, racks, room, salvage, scars, second_ends, side_ports, steady_time, stranded, torn,
+    trades, witnesses, woken,
 };
 use scatterback_probes::Mutant;
 use scatterback_sim::{Failure, Promise, Setup, Sweep, World, run_seed};
@@ -14,6 +14,9 @@ use std::sync::Mutex;
 
 /// Random seeds catch the other mutants within a few hundred.
 const SEEDS_MAX: u64 = 10_000;
+
+/// The log's own tests catch these, in `lots.rs` and `model.rs`.
+const OF_THE_LOG: [Mutant; 2] = [Mutant::ReviveUncopiedEntry, Mutant::DiscardAwaitsNoWrite];
 
 type Script = (fn(u64) -> Setup, fn(&mut World));
 
@@ -52,7 +55,15 @@ fn script(mutant: Mutant) -> Option<Script> {
         LostReceiptIsAbsent => {
             return Some((scars::setup, scars::receipt_from_a_fast_clock_is_lost));
         }
-        GuessSalvagesNothing => return Some((salvage::setup, salvage::head_is_lost_after_a_move)),
+        FreeBesideAGuess => {
+            return Some((
+                salvage::setup,
+                salvage::head_is_lost_after_writes_and_a_move,
+            ));
+        }
+        GuessSalvagesNothing => {
+            return Some((salvage::setup, salvage::head_is_lost_after_a_move));
+        }
         Duel => return Some((events::watched, events::coordinators_lose_touch)),
         FirstAnswersAreQuick => {
             return Some((
@@ -313,6 +324,30 @@ fn script(mutant: Mutant) -> Option<Script> {
             ));
         }
         IgnoreRacks => return Some((racks::four_racks, racks::rack_is_destroyed)),
+        ReplayedGarbageWaits => {
+            return Some((
+                room::one_slot,
+                dead_logs::heir_is_overwritten_before_its_copies,
+            ));
+        }
+        CopiesJoinOneByOne | KeepUnlisted => {
+            return Some((
+                dead_logs::one_slot,
+                dead_logs::heir_dies_in_the_middle_of_its_copies,
+            ));
+        }
+        AllLogsShareTheLastRoom => {
+            return Some((
+                dead_logs::setup,
+                dead_logs::everything_restarts_again_and_again,
+            ));
+        }
+        StuckLogKeepsItsTurn => {
+            return Some((
+                dead_logs::eight_nodes,
+                dead_logs::one_of_two_logs_cannot_be_replayed,
+            ));
+        }
         NoSourceRepair => races::source_loses_one_disk_after_another,
         IgnoreDiskLimit => return Some((limits::slow_disks, limits::recovery_on_slow_disks)),
         NoDiskCleaning => limits::one_key_is_overwritten_for_long,
@@ -326,7 +361,7 @@ fn script(mutant: Mutant) -> Option<Script> {
             return Some((room::rebalancing, room::clients_write_while_slots_go_home));
         }
         CopiesAlwaysGiveWay => {
-            return Some((room::one_slot, room::replayed_keys_are_overwritten));
+            return Some((room::one_slot, room::replayed_keys_are_overwritten_for_long));
         }
         StopWithoutCheckpointing => {
             return Some((losses::in_memory, losses::power_is_lost_after_a_clean_stop));
@@ -557,6 +592,7 @@ fn every_mutant_is_caught() {
         (chosen.as_ref()).is_none_or(|names| names.split(',').any(|it| it == name))
     };
     let chosen = Mutant::ALL.iter().copied().filter(is_chosen);
+    let chosen = chosen.filter(|it| !OF_THE_LOG.contains(it));
     let (scripted, swept): (Vec<_>, Vec<_>) = chosen.partition(|&it| script(it).is_some());
     // A sweep has threads of its own.
     let escaped = Mutex::new(Vec::from_iter(swept.into_iter().filter(escapes)));

@@ -262,8 +262,21 @@ fn a_full_recovery_master_takes_writes_while_others_are_still_replaying() {
     play_with(one_slot, replayed_keys_are_overwritten);
 }
 
-/// What was replayed cannot be cleaned until it is copied, and all backups have a part in a replay.
-pub fn replayed_keys_are_overwritten(world: &mut World) {
+#[test]
+fn it_also_does_once_its_log_on_disk_needs_merges() {
+    play_with(one_slot, replayed_keys_are_overwritten_for_long);
+}
+
+fn replayed_keys_are_overwritten(world: &mut World) {
+    overwrite_replayed_keys(world, 1);
+}
+
+pub fn replayed_keys_are_overwritten_for_long(world: &mut World) {
+    overwrite_replayed_keys(world, 6);
+}
+
+/// What is being copied cannot be cleaned, and all backups have a part in a replay.
+fn overwrite_replayed_keys(world: &mut World, rounds: u32) {
     let cold = world.keys(|key| key.kind == KeyKind::Cold);
     cold.iter()
         .for_each(|&key| assert!(grow_at_once(world, key)));
@@ -278,13 +291,13 @@ pub fn replayed_keys_are_overwritten(world: &mut World) {
     });
     world.run_for(SECOND);
     let began = world.now;
-    for _ in 0..400 {
+    for _ in 0..400 * rounds {
         let key = cold[world.rng.usize(..cold.len())];
         grow_at_once(world, key);
     }
     let took = world.now - began;
-    if took > SECOND * 3 / 4 {
-        Promise::Limits.fail(format!("400 overwrites took {took:?}"));
+    if took > SECOND * 3 / 4 * rounds {
+        Promise::Limits.fail(format!("{rounds} times 400 overwrites took {took:?}"));
     }
     world.heal_network();
     shrink(world, cold);

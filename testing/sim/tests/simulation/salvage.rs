@@ -2,8 +2,10 @@
 //! segments (rule: guesses-keep-what-is-intact).
 
 use crate::on_demand::{ask, closed_replicas, expect, show};
-use crate::stage::{SECOND, Stage, Subject, play_with};
+use crate::stage::{FOREVER, SECOND, Stage, Subject, play_with};
 use scatterback_protocol::admin::AdminRequest;
+use scatterback_protocol::message::{Message, Purpose, ToBackup};
+use scatterback_sim::world::network::Fate;
 use scatterback_sim::{Promise, Setup, World};
 
 const KEYS: usize = 60;
@@ -40,6 +42,26 @@ fn so_do_keys_that_the_cleaner_has_copied() {
             }
         })
     });
+}
+
+/// The new owner has written since, so an earlier head is left to be the guess.
+#[test]
+fn so_do_keys_that_were_moved_in_after_the_head_that_is_guessed() {
+    play_with(setup, head_is_lost_after_writes_and_a_move);
+}
+
+pub fn head_is_lost_after_writes_and_a_move(world: &mut World) {
+    lose_head_after(world, |world, subject| {
+        world.obstruct(Fate::Lost, FOREVER, |it| {
+            matches!(&it.message, Message::Backup(ToBackup::Copy(it)) if it.purpose == Purpose::Replayed)
+        });
+        world.operator().drain(subject.master, false);
+        world.await_recovery_master(subject);
+        let moved = world.subject_of(subject.key);
+        world.fill_heads(moved, 1);
+        world.set(subject.key);
+        world.heal_network();
+    })
 }
 
 fn value(index: usize) -> String {

@@ -41,11 +41,12 @@ export function drawOverview({ slots, nodes, summary, absorb }) {
       `forecast, for ${next_recovery.node}`));
 }
 
-function rackFigure({ all, can_lose_by_copies, can_lose_by_memory, nodes_without_rack, logs_unreported, warnings }) {
+function rackFigure({ all, can_lose_by_copies, can_lose_by_memory, can_lose_by_disk, nodes_without_rack, logs_unreported, warnings }) {
   const obstacle = nodes_without_rack ? `${plural(nodes_without_rack, "node")} in no rack`
     : logs_unreported ? `no report on ${plural(logs_unreported, "log")}`
     : !can_lose_by_copies ? "copies share a rack"
-    : !can_lose_by_memory && "too little memory";
+    : !can_lose_by_memory ? "too little memory"
+    : can_lose_by_disk === false && "too little disk space";
   if (!obstacle && warnings.length) return figure("Can lose a rack", "warn", "Partly", "", "see the warnings");
   return figure("Can lose a rack", obstacle && "warn", obstacle ? "No" : "Yes", "", obstacle || `any of ${all.length}`);
 }

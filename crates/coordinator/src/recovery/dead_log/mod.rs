@@ -57,6 +57,7 @@ pub struct Recovery {
     recovery_masters: RecoveryMasters,
     loss: Loss,
     ask_for_prefixes: Retry,
+    give_back: Retry,
     restarted: Restarted,
     /// When an owner last reported, the log was incomplete.
     is_stuck: bool,
@@ -126,6 +127,7 @@ impl Recovery {
                     .is_some_and(|it| it.unscarred_count() > 0),
             ),
             ask_for_prefixes: Retry::default(),
+            give_back: Retry::default(),
             restarted: match turn.config.confirm_disks {
                 ConfirmDisks::Always => Restarted::Doubted,
                 ConfirmDisks::InDoubt => Restarted::IfWhole,
@@ -311,6 +313,11 @@ impl Recovery {
         // The digest of the likely end is asked for before any backup has answered the seal.
         let is_premature = self.is_unproven() && !self.is_guessing_sizes;
         self.digests.has_sizes() && !is_premature || self.phase.locator().is_some()
+    }
+
+    /// None until its segments are known.
+    pub fn log_bytes(&self) -> Option<u64> {
+        self.phase.locator().map(|_| self.report.log_bytes)
     }
 
     pub fn is_unproven(&self) -> bool {
@@ -674,6 +681,7 @@ impl Recovery {
             }
         }
         self.repair(end, view, turn);
+        self.give_back(end, view, turn);
         self.tell_recovery_masters(end, is_early, view.state.counter, turn);
         None
     }
@@ -741,6 +749,23 @@ impl Recovery {
         }
     }
 
+    /// While anything is missing, an operator may yet give up the end, and all that is intact may be wanted.
+    fn give_back(&mut self, end: &End, view: View, turn: &mut Turn) {
+        let is_whole = self.phase.located().is_some_and(|it| it.missing.is_empty());
+        if is_whole
+            && !self.loss.is_pending()
+            && view.state.map.feature_level >= FeatureLevel::RELEASE_0_7
+            && !Mutant::KeepUnlisted.is_on()
+            && let Some(digest) = end.head.and_then(|it| self.digests.of(it.id))
+            && self
+                .give_back
+                .fire(turn.now, turn.config.timing.heartbeat())
+        {
+            let counter = view.state.counter;
+            super::unlisted::give_back((end, digest), counter, &self.replica_map, turn);
+        }
+    }
+
     /// Has the segments that lack a copy copied again.
     fn repair(&mut self, end: &End, view: View, turn: &mut Turn) {
         let Some(located) = self.phase.located() else {
@@ -749,7 +774,11 @@ impl Recovery {
         // A source is usually dropped within seconds, and repairing it meanwhile would only slow
         // that down. But a segment with one copy cannot wait, once the backups have had time to
         // answer.
-        let all_are_due = turn.now >= self.declared + turn.config.timing.source_repair_delay();
+        let delay = match self.recovery_masters.progress() {
+            Some(Progress::Replayed) => turn.config.timing.replayed_repair_delay(),
+            _ => turn.config.timing.source_repair_delay(),
+        };
+        let all_are_due = turn.now >= self.declared + delay;
         let lone_are_due = located.lone > 0 && self.seals_awaited(turn) == 0;
         if (all_are_due || lone_are_due) && !Mutant::NoSourceRepair.is_on() {
             let head = end

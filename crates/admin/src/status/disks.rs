@@ -1,0 +1,32 @@
+//! Whether the disks have room for a failure (rule: one-log-can-be-freed).
+
+use super::summary::Heard;
+use scatterback_protocol::COPIES;
+use std::cmp::Reverse;
+
+/// What the other disks get if this node fails: its replicas, and new copies of its log before the old ones are freed.
+fn burden((_, figures): &Heard) -> u64 {
+    figures.replica_bytes + COPIES as u64 * figures.log_bytes
+}
+
+/// Whether the other disks would go on taking writes if the nodes at these places failed. None if one does not say.
+pub(super) fn have_room_without(heard: &[Heard], lost: &[usize]) -> Option<bool> {
+    let needed: u64 = lost.iter().map(|&it| burden(&heard[it])).sum();
+    let others = (0..).zip(heard).filter(|(place, (node, _))| {
+        !lost.contains(place) && node.member.is_in_service() && !node.member.is_disk_failed
+    });
+    let rooms: Option<Vec<u64>> = others.map(|(_, it)| it.1.disk_room_bytes).collect();
+    Some(rooms?.into_iter().fold(0, u64::saturating_add) >= needed)
+}
+
+/// How many nodes may fail at once with that room, up to `most`.
+pub(super) fn failures_absorbed(heard: &[Heard], most: usize) -> Option<usize> {
+    let mut places = Vec::from_iter(0..heard.len());
+    places.sort_by_key(|&it| Reverse(burden(&heard[it])));
+    for count in 1..=most.min(heard.len().saturating_sub(1)) {
+        if !have_room_without(heard, &places[..count])? {
+            return Some(count - 1);
+        }
+    }
+    Some(most)
+}

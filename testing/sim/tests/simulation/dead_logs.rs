@@ -1,0 +1,225 @@
+//! A recovery always finishes, and stops no write (rule: one-log-can-be-freed, and rule: copies-come-in-lots).
+
+use crate::limits::{give_room, give_unlimited_room, grow_until_refused};
+use crate::room;
+use crate::stage::{FOREVER, SECOND, Stage, play_with};
+use scatterback_format::replica::Key;
+use scatterback_protocol::LogId;
+use scatterback_protocol::message::{Message, Purpose, ToBackup, ToMaster};
+use scatterback_sim::clients::KeyKind;
+use scatterback_sim::world::Id;
+use scatterback_sim::world::network::{Fate, Packet, id_of};
+use scatterback_sim::{Promise, Setup, World};
+
+/// Each log has about 60 segments, and each disk three times as many.
+pub fn setup(seed: u64) -> Setup {
+    Setup {
+        cold_keys: 3600,
+        slots_used: 300,
+        memory_bytes: 2 << 20,
+        absorb: 0,
+        ..Setup::plain(seed, 6)
+    }
+}
+
+fn is_takeover_copy(packet: &Packet) -> bool {
+    matches!(&packet.message, Message::Backup(ToBackup::Copy(it)) if it.purpose == Purpose::Replayed)
+}
+
+fn await_copies(world: &mut World, count: usize, is_heir: impl Fn(Id) -> bool) {
+    (0..count).for_each(|_| _ = world.await_sent(|it| is_heir(it.from) && is_takeover_copy(it)));
+}
+
+fn segments_on_disks(world: &World, log: LogId) -> usize {
+    let files = world
+        .nodes()
+        .flat_map(|it| world.processes[it].disk.files());
+    let its = files.filter(|it| Key::from_file_name(it.0).is_some_and(|it| it.log == log));
+    its.map(|it| it.1.len()).sum::<usize>() / world.setup.segment_bytes
+}
+
+fn is_needed(world: &World, log: LogId) -> bool {
+    let mut assignments = world.observer.map.assignments();
+    assignments.any(|it| it.log == log || it.sources.iter().any(|it| it.log == log))
+}
+
+fn demand_all_freed(world: &mut World) {
+    let is_done = |it: &World| {
+        it.observer
+            .map
+            .assignments()
+            .all(|it| it.sources.is_empty())
+    };
+    world.run_for(SECOND * 5);
+    if !world.run_until(SECOND * 60, is_done) {
+        Promise::Recovery.fail("the copies are stuck");
+    }
+}
+
+#[test]
+fn a_full_heir_takes_writes_although_its_copies_are_held_up() {
+    play_with(room::one_slot, heir_is_overwritten_before_its_copies);
+}
+
+pub fn heir_is_overwritten_before_its_copies(world: &mut World) {
+    let cold = world.keys(|key| key.kind == KeyKind::Cold);
+    (cold.iter()).for_each(|&key| assert!(room::grow_at_once(world, key)));
+    world.obstruct(Fate::Lost, FOREVER, is_takeover_copy);
+    world.kill(room::master_of(world, cold[0]));
+    world.run_for(SECOND * 3);
+    let began = world.now;
+    for _ in 0..400 {
+        let key = cold[world.rng.usize(..cold.len())];
+        room::grow_at_once(world, key);
+        if world.now - began > SECOND * 2 {
+            Promise::Limits.fail("overwrites wait for the copies");
+        }
+    }
+    world.heal_network();
+    room::shrink(world, cold);
+}
+
+#[test]
+fn the_unfinished_copies_of_a_dead_heir_are_given_back() {
+    play_with(one_slot, heir_dies_in_the_middle_of_its_copies);
+}
+
+/// The slot has about 100 segments.
+pub fn one_slot(seed: u64) -> Setup {
+    Setup {
+        cold_keys: 1000,
+        slots_used: 1,
+        ..setup(seed)
+    }
+}
+
+pub fn heir_dies_in_the_middle_of_its_copies(world: &mut World) {
+    let subject = world.subject();
+    world.kill(subject.master);
+    let heir = world.await_recovery_master(subject);
+    let log = world.observer.log_of(heir).expect("it has a log");
+    await_copies(world, 150, |it| it == heir);
+    world.obstruct(Fate::Lost, FOREVER, is_takeover_copy);
+    world.run_for(SECOND / 4);
+    assert!(segments_on_disks(world, log) > 100);
+    world.kill(heir);
+    world.run_for(SECOND * 8);
+    let left = segments_on_disks(world, log);
+    assert!(is_needed(world, log));
+    if left > 20 {
+        Promise::Limits.fail(format!("a log that has no key keeps {left} segments"));
+    }
+    world.read_keys(|_| true);
+}
+
+/// What it had copied is gone when it wakes, and its memory has been compacted.
+#[test]
+fn an_heir_that_is_wrongly_declared_dead_in_the_middle_of_its_copies_wakes() {
+    play_with(setup, |world| {
+        let subject = world.subject();
+        world.add_traffic();
+        world.kill(subject.master);
+        let heir = world.await_recovery_master(subject);
+        await_copies(world, 24, |it| it == heir);
+        world.isolate(&[heir], SECOND * 2);
+        world.run_for(SECOND * 20);
+        world.nodes().for_each(|id| world.kill(id));
+    });
+}
+
+#[test]
+fn an_heir_is_stopped_or_drained_in_the_middle_of_its_copies() {
+    play_with(setup, |world| {
+        let subject = world.subject();
+        world.add_traffic();
+        world.kill(subject.master);
+        let heir = world.await_recovery_master(subject);
+        await_copies(world, 24, |it| it == heir);
+        match world.setup.seed % 2 {
+            0 => world.stop(heir),
+            _ => world.operator().drain(heir, false),
+        }
+        world.run_for(SECOND * 20);
+        world.nodes().for_each(|id| world.kill(id));
+    });
+}
+
+#[test]
+fn disks_that_clients_have_filled_outlast_restarts_in_the_middle_of_the_copies() {
+    play_with(setup, everything_restarts_again_and_again);
+}
+
+pub fn everything_restarts_again_and_again(world: &mut World) {
+    give_room(world, world.nodes(), 170);
+    grow_until_refused(world).expect("the disks fill before the memory does");
+    for _ in 0..5 {
+        world.everyone().for_each(|id| world.kill(id));
+        world.end_faults();
+        world.run_for(SECOND / 10);
+        await_copies(world, 100, |_| true);
+    }
+    demand_all_freed(world);
+    give_unlimited_room(world);
+}
+
+/// The disks are a third full, as the manual has them, and half full once they have all copies again.
+#[test]
+fn two_crashes_among_six_stop_no_write_on_disks_of_the_manuals_size() {
+    play_with(setup, |world| {
+        let subject = world.subject();
+        let used: u64 = world
+            .nodes()
+            .map(|it| world.processes[it].disk.used_bytes())
+            .sum();
+        let capacity = used / 6 * 3 + 32 * world.setup.segment_bytes as u64;
+        (world.nodes()).for_each(|it| world.processes[it].disk.capacity_bytes = Some(capacity));
+        let victims = world.nodes().filter(|&it| it != subject.master).take(2);
+        victims.for_each(|it| world.kill(it));
+        for _ in 0..100 {
+            world.run_for(SECOND / 5);
+            let write = world.new_value(subject.key);
+            let reply = world.try_at(subject.master, write);
+            assert!(
+                !reply.as_ref().is_some_and(|it| it.is_refusal()),
+                "{reply:?}"
+            );
+        }
+        demand_all_freed(world);
+        give_unlimited_room(world);
+    });
+}
+
+#[test]
+fn a_log_that_cannot_be_replayed_does_not_keep_the_last_room() {
+    play_with(eight_nodes, one_of_two_logs_cannot_be_replayed);
+}
+
+pub fn eight_nodes(seed: u64) -> Setup {
+    Setup {
+        nodes: 8,
+        machines: 8,
+        masters: 8,
+        ..setup(seed)
+    }
+}
+
+pub fn one_of_two_logs_cannot_be_replayed(world: &mut World) {
+    let [stuck, other] = [0, 1].map(|it| world.observer.log_of(it).expect("it has a log"));
+    for room in (64..112).rev().step_by(4) {
+        let roomy = world.observer.map.up().filter(|it| !it.is_disk_low);
+        for node in Vec::from_iter(roomy.map(|it| id_of(it.profile.peer_addr))) {
+            give_room(world, node..node + 1, room);
+        }
+        world.run_for(SECOND * 4);
+    }
+    assert!(world.observer.map.up().all(|it| it.is_disk_low));
+    world.obstruct(Fate::Lost, FOREVER, move |it| {
+        matches!(it.message, Message::Master(ToMaster::Manifest { source, .. }) if source == stuck)
+    });
+    [0, 1].into_iter().for_each(|it| world.kill(it));
+    if !world.run_until(SECOND * 60, |it| !is_needed(it, other)) {
+        Promise::Recovery.fail("a log waits for one that cannot be finished");
+    }
+    assert!(is_needed(world, stuck));
+    give_unlimited_room(world);
+}
