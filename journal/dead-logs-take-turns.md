@@ -63,12 +63,15 @@ These are single runs of real processes, with a development build on four cores 
 | script | 88878fe3 | now |
 |---|---|---|
 | `brink/crashes_wedge_the_disks` | 17 dead logs stay, on disks that are 94% full | none, and 33%, after 26 crashes |
-| `heirs/crash_fills_sized_disks` | writes refused from 17 to 62 s | none refused |
+| `heirs/crash_fills_sized_disks` | writes refused from 17 to 62 s | none refused, also for a zone of three |
 | `heirs/dead_logs_fill_disks` | writes refused | none refused in 9 crashes of zones |
 | `apart/writes_wait_for_replayed_garbage` | waits of 6 to 8 s | under 0.1 s |
 | 24 crashes with lulls | 22 dead logs stay, at 94% | at most 75%, and all are freed 17 s after the last |
-| five restarts of everything on disks that are 64% full | (it takes no such load) | at most 79%, and all 40 logs are freed in 13 s |
+| five restarts of everything on disks that are 64% full | not run, since it refuses writes at 50% | at most 79%, and all 40 logs are freed in 13 s |
 | a log of 190 MB is gone after, with the delay of 15 s | 42 to 48 s | 20.6 s, while the median write goes from 5.9 to 8.5 ms |
+
+The aim for the last row was 20 s. The copies took 4.1 s and the deletions 1.5, and a quiet machine has not been tried. A cluster of 88878fe3 also rolled under load, with crashes among the mixed builds, and every key was right.
+1,000 ordinary seeds, 1,000 quiet ones and 300 wide quiet ones passed. The manual's rule for disks has not been tried again on separate machines.
 
 ## The cost
 
@@ -85,3 +88,4 @@ These are single runs of real processes, with a development build on four cores 
 3. **A log that is replayed but does not fit keeps its turn.** Deletes then make room, and now also shrink what has yet to be copied.
 4. **Fourth replicas of a dead log,** from a repair and a backup that has returned, stay until the log is freed. So do a merge's victims that its master had no time to free.
 5. **A chunk does not grow with the time of a sync.** On disks with slow syncs, that is now what limits the copies.
+6. **Seed 800253 of 88878fe3** keeps a segment for nothing in a full cluster. It has not been traced.
