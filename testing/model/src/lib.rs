@@ -14,7 +14,7 @@
 //! whose writes take several records. [`instants`] shows that a snapshot is of one instant, and [`scars`] that
 //! an accepted loss changes no answer, and [`will`] that nothing which a standing heir has loaded does.
 //! [`unlisted`] shows that a dead master's unfinished copies may be freed.
-//! [`switches`] is about moving in from a live Redis.
+//! [`verdicts`] follows a trade through such a loss. [`switches`] is about moving in from a live Redis.
 
 pub mod clocks;
 pub mod commits;
@@ -33,6 +33,7 @@ pub mod steady;
 pub mod switches;
 pub mod trades;
 pub mod unlisted;
+pub mod verdicts;
 pub mod waiters;
 pub mod will;
 pub mod witnesses;
