@@ -13,8 +13,8 @@
 //! [`late`] does the same for the writes of clients that have closed, [`convoys`] for trades that go together, and [`commits`] for a request
 //! whose writes take several records. [`instants`] shows that a snapshot is of one instant, and [`scars`] that
 //! an accepted loss changes no answer, and [`will`] that nothing which a standing heir has loaded does.
-//! [`unlisted`] shows that a dead master's unfinished copies may be freed.
 //! [`verdicts`] follows a trade through such a loss. [`switches`] is about moving in from a live Redis.
+//! [`unlisted`] shows that a dead master's unfinished copies may be freed.
 
 pub mod clocks;
 pub mod commits;
