@@ -96,6 +96,7 @@ master's keys waited until its whole log had been replayed.
 - [deleting-slowly.md](deleting-slowly.md): why deleting replicas slowed every write, and copying them did not
 - [lost-commits.md](lost-commits.md): two rules in place of fenced and skipped ids, for a store that forgets a takeover
 - [full-disks.md](full-disks.md): making a full disk cost writes, and never reads
+- [dead-logs-take-turns.md](dead-logs-take-turns.md): making sure that some dead log can be freed, and letting an heir clean while it waits for its copies
 
 ## Clients
 
@@ -104,6 +105,7 @@ master's keys waited until its whole log had been replayed.
 - [exactly-once.md](exactly-once.md): how a server may forget the replies that it has saved
 - [news-of-a-death.md](news-of-a-death.md): how proxies, the Rust client and stock clients hear of a new owner
 - [stock-clients.md](stock-clients.md): what stock Redis clients need to ride out a failure
+- [waits-of-the-rust-client.md](waits-of-the-rust-client.md): the Rust client's blocking pops take offers, and wait in slices
 - [abandoned-writes.md](abandoned-writes.md): dating each write at its door, and keeping the dates with the keys
 - [late-writes.md](late-writes.md) (replaced): one rule for the writes of a client that has given up, and what no server can do
 - [refused-pipelines.md](refused-pipelines.md): why a node holds a pipeline, and refuses its rest with the first
@@ -148,6 +150,7 @@ master's keys waited until its whole log had been replayed.
 - [scars.md](scars.md): keeping what the key directory knows, so that accepting a loss changes no answer
 - [beyond-the-fault-model.md](beyond-the-fault-model.md): what no design can prevent, with two histories for each
 - [dated-deadlines.md](dated-deadlines.md): deadlines that stay dates when the cluster's date steps
+- [two-bounds.md](two-bounds.md): the steady time as two bounds, so that no delay ends a key early
 - [one-clock.md](one-clock.md): one steady time for lifetimes and the dates of writes, which no wall clock can step
 - [nobody-tells-the-time.md](nobody-tells-the-time.md): how each node works out the cluster's time, and why machines that are down keep their votes
 - [expiry-watermark.md](expiry-watermark.md): how a key expires while writes are refused

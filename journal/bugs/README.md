@@ -16,11 +16,13 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [confirmed-message-dies](confirmed-message-dies.md): A confirmed message died with its publisher's node
 - [crash-during-drain](crash-during-drain.md): A crash during a drain stops writes, with four machines up
 - [cut-link-to-coordinator](cut-link-to-coordinator.md): One cut link to the coordinator filled the disks, stranded a master, or kept a crash from being recovered
+- [dead-logs-wedge-the-disks](dead-logs-wedge-the-disks.md): Dead logs filled the disks, and writes stopped, in one case for good
 - [documents-disagree](documents-disagree.md): The documents disagreed in 18 places
 - [ends-needlessly-unproven](ends-needlessly-unproven.md): In three cases a log's end stayed unproven although the disks showed it
 - [failing-member-takes-every-turn](failing-member-takes-every-turn.md): A member of the store with a full disk kept sound ones out
 - [flaky-disk-counts](flaky-disk-counts.md): A disk that failed only some of its operations counted as a copy in between
 - [flood-without-login](flood-without-login.md): A flood of connections without a login kept users out, and got a node declared dead
+- [proxy-stop-doubles](proxy-stop-doubles.md): A clean stop of the proxy made Lettuce apply writes twice
 - [full-disks-refuse-deletes](full-disks-refuse-deletes.md): With full disks even deletes were refused
 - [function-messages-reordered](function-messages-reordered.md): A pipelined function's messages arrived out of order
 - [future-watermark](future-watermark.md): After all clocks had been fast, writes within ONCE were refused, or no key expired, until that time had really come
@@ -94,6 +96,11 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 
 ## Fixed
 
+- [writes-wait-for-replayed-garbage](writes-wait-for-replayed-garbage.md): A nearly full heir's writes waited for its copies
+- [era-from-a-slow-answer](era-from-a-slow-answer.md): One slow answer began an era tens of milliseconds ahead
+- [first-era-from-a-few](first-era-from-a-few.md): A new cluster took its date from one wrong clock
+- [leap-after-the-jurors](leap-after-the-jurors.md): A master's leap after its jurors' answer ended a lifetime early
+- [minority-sets-the-pace](minority-sets-the-pace.md): A minority of fast clocks took the date ahead while right machines were down
 - [given-up-three-ways](given-up-three-ways.md): Clients that had hardly waited were taken to have given up
 - [hidden-pause-keeps-client](hidden-pause-keeps-client.md): A hidden pause kept a client present that had left
 - [convoy-word](convoy-word.md): A script ran six times if its own error began with `CONVOY`
@@ -107,6 +114,8 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [many-counts](many-counts.md): Counting the subscribers of many channels killed nodes, or never ended
 - [mass-close](mass-close.md): A crowd that closed together got its node declared dead
 - [message-copied-for-each](message-copied-for-each.md): One message took a proxy to 28 times its limit on memory
+- [probation-starts-again](probation-starts-again.md): The day before the feature level rises began again with each coordinator
+- [stall-leaps-the-time](stall-leaps-the-time.md): A coordinator's stall set the cluster's time ahead by seconds
 - [stale-offset-leads](stale-offset-leads.md): A door's dates ran ahead with its crystal
 - [step-reverses-closes](step-reverses-closes.md): A step of the wall clock reversed two closes
 - [stranger-holds-writes](stranger-holds-writes.md): Wrong logins slowed every write at a proxy
@@ -331,6 +340,11 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [rust-abandoned-writes](rust-abandoned-writes.md): The Rust client settled abandoned writes wrongly
 - [rust-blocking-commands](rust-blocking-commands.md): A blocking command in the Rust client held up others, and lost an element
 - [rust-client-no-build](rust-client-no-build.md): The Rust client did not compile as a dependency
+- [dropped-pop-takes-job](dropped-pop-takes-job.md): A dropped `BLPOP` of the Rust client took a job that was pushed later
+- [old-connection-takes-job](old-connection-takes-job.md): After a cut, a worker's old connection took its job
+- [subscribe-answers-others](subscribe-answers-others.md): `SUBSCRIBE` through the Rust client gave other callers wrong answers
+- [long-pop-forgotten](long-pop-forgotten.md): A long wait of the Rust client failed because of an old crash
+- [first-runtime-ends](first-runtime-ends.md): A Rust client that outlived its first runtime followed no failover
 - [rust-client-script](rust-client-script.md): After a script, the Rust client acknowledged a write that it never applied
 - [rust-gives-up-across-slots](rust-gives-up-across-slots.md): One crash made the Rust client give up a write across slots
 - [rust-sees-one-node](rust-sees-one-node.md): The Rust client passed one master's keys off as the cluster's
@@ -376,6 +390,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [syncs-starve-copies](syncs-starve-copies.md): With `--durability memory`, the syncs of heads starved the cleaner, and writes waited for seconds
 - [third-link-loses-messages](third-link-loses-messages.md): A cut link to a third node lost a channel's messages
 - [three-silent-nodes](three-silent-nodes.md): A login at the proxy took seconds if three nodes of its map were silent
+- [time-without-microseconds](time-without-microseconds.md): `TIME` showed whole milliseconds, so a rate limiter admitted ten times its limit
 - [timed-script-half-applied](timed-script-half-applied.md): A script that read the time kept its debit and failed its credit
 - [timeout-used-up](timeout-used-up.md): A command that was pipelined behind a long blocking pop got no retries
 - [tls-evicted-client-crash](tls-evicted-client-crash.md): A read-only client over TLS could make a node abort

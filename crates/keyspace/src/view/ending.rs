@@ -1,4 +1,4 @@
-//! What is done with a view's writes once its commands have run.
+//! A view's time, and what is done with its writes once its commands have run.
 
 use super::{AWAITED_MAX, Effects, LOOKUP_WORK, Source, Summary, TIED_IN_LOG_MAX, View};
 use crate::outcome::{Cause, Outcome, Stop, too_large};
@@ -20,10 +20,48 @@ impl<'a> View<'a, '_> {
         self.effects.expired_fields
     }
 
+    /// Whether a key with this time of expiry has expired.
+    pub fn is_past(&self, expires_at_ms: Option<u64>) -> bool {
+        let end_ms = expires_at_ms.map(|at| self.calendar.end_ms(at));
+        let passed_ms = end_ms.filter(|&it| it <= self.expiry_ms);
+        passed_ms.inspect(|&it| self.take_for_past(it)).is_some()
+    }
+
+    /// The deadline for a date that the client has named.
+    pub fn deadline_at(&self, date_ms: u64) -> u64 {
+        self.calendar.deadline_at(date_ms, self.wall_ms, self.level)
+    }
+
+    /// The date from which lifetimes count (rule: clocks-are-outvoted).
+    pub fn origin_ms(&self) -> u64 {
+        self.calendar.date_ms(self.now_ms().max(self.latest_ms))
+    }
+
+    /// The time of the request, in milliseconds.
+    pub fn now_ms(&self) -> u64 {
+        self.has_used_time.set(true);
+        self.wall_ms
+    }
+
+    /// The same where a wrong time does no harm.
+    pub fn rough_ms(&self) -> u64 {
+        self.wall_ms
+    }
+
     /// Whether the request has read the time, or found that one has passed. To take a key for alive
     /// does not count, since keys may expire late (rule: clocks-are-outvoted).
     pub fn has_used_time(&self) -> bool {
         self.has_used_time.get()
+    }
+
+    /// The latest time that the request has taken for past, which is 0 if it has found nothing expired.
+    pub fn passed_ms(&self) -> u64 {
+        self.passed_ms.get()
+    }
+
+    pub(crate) fn take_for_past(&self, at_ms: u64) {
+        self.has_used_time.set(true);
+        self.passed_ms.update(|it| it.max(at_ms));
     }
 
     /// Counts a use of the time by a part of the request that had a view of its own.
@@ -124,6 +162,7 @@ impl<'a> View<'a, '_> {
         effects.expired += job.counts[2];
         effects.expired_fields += job.expired_fields;
         self.count_use_of_time(job.has_used_time);
+        self.passed_ms.update(|it| it.max(job.passed_ms));
         self.rely_on(job.first_expiry_ms);
         self.may_tie = false;
     }
@@ -135,6 +174,7 @@ impl<'a> View<'a, '_> {
         Summary {
             only_removes: effects.only_removes,
             has_used_time: self.has_used_time.get(),
+            passed_ms: self.passed_ms.get(),
             has_met_later: matches!(&self.source, Source::Loan(it) if it.0.has_met_later.get()),
             work: effects.work,
             only_expiries: effects.only_expiries,
