@@ -124,6 +124,9 @@ impl Shared {
     pub fn follow_clocks(&mut self, now: Time, host: &mut dyn Host) {
         self.ledger.follow_losses(now, host.log().losses());
         self.written.follow(host, self.feature_level);
+        if let Some(map) = host.map() {
+            self.functions.follow(map.functions.revision, now);
+        }
         if let Some(time) = self.written.clocks.steady_time(now) {
             scatterback_log::dates::set_time(host.log(), time, self.feature_level);
         }

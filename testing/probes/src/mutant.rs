@@ -620,6 +620,8 @@ listed_enum! {
         FunctionsOverwritten,
         /// A change to the functions counts as made when nothing is left to change (rule: functions-change-once).
         FunctionsWithoutReceipts,
+        /// A change to the functions takes a revision from after its client's close (rule: functions-change-once).
+        FunctionsNeverLate,
         /// An overwrite undoes an addition even after its deadline (rule: no-late-writes).
         NoDeadline,
         /// A write undoes a newer overwrite before its deadline (rule: no-late-writes).

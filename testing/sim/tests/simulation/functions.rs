@@ -249,6 +249,40 @@ fn a_change_whose_client_has_left_does_not_follow_a_later_one() {
 }
 
 #[test]
+fn nor_does_it_if_its_client_has_left_at_once() {
+    play_with(setup, a_client_leaves_at_once);
+}
+
+pub fn a_client_leaves_at_once(world: &mut World) {
+    let node = world.nodes().start;
+    hinder_proposals(world, node, Fate::Lost, SECOND / 2);
+    let given_up = begin_load(world, node, "", "f", 1);
+    world.run_for(SECOND / 200);
+    world.hang_up(given_up);
+    world.run_for(SECOND / 200);
+    assert!(matches!(load(world, node + 1, 2), Reply::Bulk(_)));
+    world.run_for(2 * SECOND);
+    assert_everywhere(world, "f", 2);
+}
+
+#[test]
+fn all_changes_of_a_client_that_has_left_at_once_are_made_if_no_other_meets_them() {
+    play_with(setup, |world| {
+        let node = world.nodes().start;
+        load(world, node + 1, 1);
+        world.run_for(SECOND);
+        hinder_proposals(world, node, Fate::Lost, SECOND / 2);
+        let client = world.listen(node, "FUNCTION FLUSH");
+        let code = "#!lua name=g\nserver.register_function('g', function() return 2 end)";
+        world.say_words(client, &["FUNCTION", "LOAD", code].map(str::as_bytes));
+        world.run_for(SECOND / 200);
+        world.hang_up(client);
+        world.run_for(2 * SECOND);
+        assert_everywhere(world, "g", 2);
+    });
+}
+
+#[test]
 fn a_repeated_attempt_gets_the_answer_of_the_first_and_undoes_nothing() {
     play_with(setup, |world| {
         let node = world.nodes().start;

@@ -210,6 +210,7 @@ fn script(mutant: Mutant) -> Option<Script> {
         FunctionsNeedNoSlot => crate::functions::a_node_is_cut_off_and_called_without_keys,
         FunctionsIgnoreTheDead => functions::a_master_is_cut_off_with_its_backups,
         FunctionsWithoutReceipts => functions::a_change_in_doubt_is_taken_back,
+        FunctionsNeverLate => functions::a_client_leaves_at_once,
         FunctionsOverwritten => functions::all_nodes_load_at_once,
         ExpireLent => return Some((jobs::setup, trades::list_expires_under_a_trade)),
         SurveySkipsPages => torn::sound_and_torn_collections_are_written,

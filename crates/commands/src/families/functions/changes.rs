@@ -76,8 +76,10 @@ pub struct Messenger {
     asked: (u64, Time),
     /// What each other node has said. One that restarts gets a map that is no older.
     revisions: BTreeMap<Addr, (u64, Option<Vec<AssignmentId>>)>,
-    /// The revision that a change last met here, and when the first did.
+    /// This node's revision, and a time by which it was here.
     met: (u64, Time),
+    /// The last revision that a change at this node is known to have made, and that change's session.
+    made: Option<(u64, u64)>,
     pub(super) vouching: Vouching,
 }
 
@@ -233,6 +235,9 @@ impl Pending {
         let mix = |hash: u64, it| fastrand::Rng::with_seed(hash ^ it).u64(..);
         let id = (self.terms.id).unwrap_or_else(|| names.into_iter().fold(0, mix));
         if let Some(receipt) = old.receipt(id) {
+            if self.proposed_at.is_some_and(|it| it + 1 == revision) {
+                request.shared.functions.made = Some((revision, request.session.id));
+            }
             self.made_by = Some((revision, receipt.error.clone()));
             return Ok(());
         }
@@ -245,21 +250,20 @@ impl Pending {
             return Ok(());
         }
         let proposal = self.change.propose(old, id)?;
+        let messenger = &mut request.shared.functions;
+        messenger.follow(revision, request.clock.now);
         match self.terms.only_at.filter(|&it| it != revision) {
             Some(u64::MAX) => {
-                return Err(error_from(format!("REVISION {revision} ID")));
+                let age_us = (request.clock.now - messenger.met.1).as_micros();
+                return Err(error_from(format!("REVISION {revision} ID {age_us}")));
             }
             Some(_) => return Err(error_from(format!("REVISION {revision}"))),
             None => {}
         }
-        let messenger = &mut request.shared.functions;
-        if messenger.met.0 != revision {
-            messenger.met = (revision, request.clock.now);
-        }
         // Its client may have given up, and made this revision since (rule: no-late-writes).
-        let stamp = &request.standing.stamp;
-        let is_late =
-            stamp.seen.max(stamp.deadline) < messenger.met.1 && !request.standing.is_hasty;
+        let is_late = request.standing.stamp.seen < messenger.met.1
+            && messenger.made != Some((revision, request.session.id))
+            && !Mutant::FunctionsNeverLate.is_on();
         if is_late && self.proposed_at != Some(revision) {
             return Err(Stop::Held(Slot::default(), Cause::Late));
         }
@@ -271,6 +275,14 @@ impl Pending {
 }
 
 impl Messenger {
+    /// `now` is from after the map came.
+    #[inline]
+    pub fn follow(&mut self, revision: u64, now: Time) {
+        if self.met.0 != revision {
+            self.met = (revision, now);
+        }
+    }
+
     #[inline]
     pub fn has_messages(&self) -> bool {
         !self.proposals.is_empty() || self.awaited.is_some() || self.vouching.is_wanted
