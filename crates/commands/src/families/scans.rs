@@ -261,8 +261,9 @@ pub fn flushall(request: &mut Request) -> Outcome {
     let next = next.map(|next| give_out(request, next)).transpose()?;
     let at = |cursor, is_partial| Stage::Flushing { cursor, is_partial };
     for Found { slot, key, .. } in found {
-        let is_spared = spares.is_some_and(|it| flush::is_late_for(request, &it, slot, key));
-        is_partial |= is_spared;
+        let fate = spares.map(|it| flush::fate_of(request, &it, slot, key));
+        let is_spared = fate.is_some_and(|it| it != flush::Fate::Deleted);
+        is_partial |= fate == Some(flush::Fate::Left);
         if !is_spared {
             request.on_slot(Some(slot), |call| {
                 call.keys.delete(key);
@@ -279,6 +280,9 @@ pub fn flushall(request: &mut Request) -> Outcome {
     }
     request.tally.shown = request.host.log().last_seq();
     end_visit(request);
+    if let Some(timed) = spares {
+        flush::end_pass(request, &timed, is_partial);
+    }
     if is_partial {
         return Err(FLUSH_GIVEN_UP);
     }

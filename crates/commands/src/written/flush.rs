@@ -1,6 +1,9 @@
 //! A flush goes by the rule key by key. For the keys that are absent, it raises the date watermark.
+//!
+//! A proxy whose client is still there repeats a flush that has left keys. The flush is complete once each key has
+//! been deleted or absent in some pass. So only those count that every pass has left, and they are kept for the next.
 
-use super::{Class, Timed, Verdict, admission};
+use super::{Class, FLUSHES_MAX, KEPT_MAX, Timed, Verdict, admission};
 use crate::departed::Wanted;
 use crate::host::Writes;
 use crate::outcome::{Cause, Outcome, Stop};
@@ -9,6 +12,50 @@ use scatterback_log::Dates;
 use scatterback_probes::Mutant;
 use scatterback_protocol::stamp::{GRACE, Watermark};
 use scatterback_protocol::{Slot, Time};
+use scatterback_resp::slot::SlotRange;
+use std::collections::VecDeque;
+
+/// What the passes of some recent flushes have left, the latest last. To forget one costs only another pass.
+#[derive(Default)]
+pub(super) struct Leftovers(VecDeque<Left>);
+
+/// A flush's writer and date, and its slots.
+type Flush = (u64, Time, Option<SlotRange>);
+
+struct Left {
+    flush: Flush,
+    keys: foldhash::HashSet<u64>,
+    /// A pass has ended, and has left no others.
+    is_whole: bool,
+    has_overflowed: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Fate {
+    Deleted,
+    /// It may hold something from before the flush.
+    Left,
+    /// It has been written anew since an earlier pass.
+    New,
+}
+
+impl Leftovers {
+    fn of(&mut self, flush: Flush) -> Option<&mut Left> {
+        self.0.iter_mut().rfind(|it| it.flush == flush)
+    }
+
+    fn begin_pass(&mut self, flush: Flush) {
+        if self.of(flush).is_none() {
+            self.0.drain(..self.0.len().saturating_sub(FLUSHES_MAX - 1));
+            self.0.push_back(Left {
+                flush,
+                keys: Default::default(),
+                is_whole: false,
+                has_overflowed: false,
+            });
+        }
+    }
+}
 
 /// Goes before each of its turns. Returns its stamp if its client may have left, so that it is to spare newer keys.
 pub fn admit_step(request: &mut Request) -> Outcome<Option<Timed>> {
@@ -40,6 +87,10 @@ pub fn admit_step(request: &mut Request) -> Outcome<Option<Timed>> {
         {
             return Err(Stop::Held(Slot::default(), Cause::Cleaner));
         }
+        if request.standing.is_forwarded {
+            let flush = (timed.stamp.writer, timed.stamp.date, request.scope);
+            request.shared.written.leftovers.begin_pass(flush);
+        }
     }
     let mut noted = timed;
     if let Some(proxy) = request.session.fence.as_ref().and_then(|it| it.writer())
@@ -51,12 +102,42 @@ pub fn admit_step(request: &mut Request) -> Outcome<Option<Timed>> {
     Ok(spares.then_some(timed))
 }
 
-/// Whether the flush is to leave this key.
-pub fn is_late_for(request: &mut Request, timed: &Timed, slot: Slot, key: &[u8]) -> bool {
-    let (written, now) = (&mut request.shared.written, request.clock.now);
+/// For a flush that spares newer keys.
+pub fn fate_of(request: &mut Request, timed: &Timed, slot: Slot, key: &[u8]) -> Fate {
+    let (written, now, stamp) = (&mut request.shared.written, request.clock.now, &timed.stamp);
     written.begin_request();
     written.named.add(key, Class::Replaces, true);
     // An undated stamp has no deadline of its own.
-    (timed.stamp.undated.is_none() || now - timed.since >= GRACE)
-        && written.judge(timed, (slot, now), request.host) != Verdict::InTime
+    let is_late = (stamp.undated.is_none() || now - timed.since >= GRACE)
+        && written.judge(timed, (slot, now), request.host) != Verdict::InTime;
+    let name = written.named.hashes().next().expect("it has one");
+    let left = (written.leftovers).of((stamp.writer, stamp.date, request.scope));
+    if !is_late {
+        if stamp.is_repeat && left.is_some_and(|it| it.keys.remove(&name)) {
+            written.release(stamp.writer, now);
+        }
+        return Fate::Deleted;
+    }
+    let Some(left) = left else {
+        return Fate::Left;
+    };
+    if stamp.is_repeat && left.is_whole && !left.keys.contains(&name) {
+        return Fate::New;
+    }
+    left.has_overflowed |= left.keys.len() == KEPT_MAX;
+    if !left.has_overflowed {
+        left.keys.insert(name);
+        written.keep_for_repeat(stamp, now);
+    }
+    Fate::Left
+}
+
+/// It has been through all keys.
+pub fn end_pass(request: &mut Request, timed: &Timed, has_left_keys: bool) {
+    let flush = (timed.stamp.writer, timed.stamp.date, request.scope);
+    let Leftovers(all) = &mut request.shared.written.leftovers;
+    all.retain_mut(|it| {
+        it.is_whole |= it.flush == flush;
+        it.flush != flush || has_left_keys && !it.has_overflowed
+    });
 }

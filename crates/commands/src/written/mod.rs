@@ -57,6 +57,7 @@ pub struct Written {
     /// The last of each door, the latest last.
     flushes: VecDeque<Deed>,
     flushed_at: Option<Time>,
+    leftovers: flush::Leftovers,
     /// For each key, the late writes for whose repeats it is kept, the oldest first.
     kept: foldhash::HashMap<u64, VecDeque<Keeper>>,
     swept_at: Time,
@@ -285,6 +286,7 @@ impl Written {
 
     /// The log has undone its last writes, which must make no other late. Where entries have dates, those now decide.
     pub fn forget_unsaved(&mut self) {
+        self.leftovers = Default::default();
         if self.clocks.steady_time(Time(0)).is_some() {
             self.keys.distrust();
             self.fields.distrust();
