@@ -94,7 +94,10 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 
 ## Fixed
 
+- [flush-repeats-as-never-late](flush-repeats-as-never-late.md): An abandoned `FLUSHALL` was repeated as never late
 - [given-up-three-ways](given-up-three-ways.md): Clients that had hardly waited were taken to have given up
+- [goodbye-is-not-seen](goodbye-is-not-seen.md): Under TLS, a close by `close_notify` was not seen
+- [hasty-change-of-functions](hasty-change-of-functions.md): A change of functions whose client had closed at once undid a confirmed one
 - [hidden-pause-keeps-client](hidden-pause-keeps-client.md): A hidden pause kept a client present that had left
 - [convoy-word](convoy-word.md): A script ran six times if its own error began with `CONVOY`
 - [comma-in-a-time](comma-in-a-time.md): `60,000ms` was read as 60 ms
@@ -107,6 +110,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [many-counts](many-counts.md): Counting the subscribers of many channels killed nodes, or never ended
 - [mass-close](mass-close.md): A crowd that closed together got its node declared dead
 - [message-copied-for-each](message-copied-for-each.md): One message took a proxy to 28 times its limit on memory
+- [reset-drops-first-write](reset-drops-first-write.md): An unread write was dropped if its new connection ended in a reset
 - [stale-offset-leads](stale-offset-leads.md): A door's dates ran ahead with its crystal
 - [step-reverses-closes](step-reverses-closes.md): A step of the wall clock reversed two closes
 - [stranger-holds-writes](stranger-holds-writes.md): Wrong logins slowed every write at a proxy

@@ -719,6 +719,12 @@ impl ClientPort for Clients {
         }
     }
 
+    fn note_tls(&mut self, client: ClientId) {
+        if let Some(connection) = self.connections.get_mut(client) {
+            connection.door.visitor.note_tls();
+        }
+    }
+
     fn awaits_login(&self, client: ClientId) -> bool {
         (self.connections.get(client)).is_some_and(|it| {
             it.session.role.is_none()

@@ -350,6 +350,8 @@ impl Connection {
     #[inline]
     fn finish(&mut self, tally: Tally, work: usize, context: &mut Context) -> usize {
         self.door.finish();
+        // A link may have been reset before it could say that it is one.
+        self.session.quitting |= self.session.no_hold && self.door.visitor.is_reset();
         self.session.freshness.end_request();
         if !context.host.log().is_saved(tally.shown) && !Mutant::ReplyBeforeSaved.is_on() {
             self.output

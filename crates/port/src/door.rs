@@ -54,7 +54,11 @@ impl Door {
 
     #[inline]
     pub fn note_read(&mut self, read: Read) {
-        self.relayed_at = NonZeroU64::new(read.ended.0.max(1)).filter(|_| self.is_lent);
+        let read_at = match self.visitor.has_tls() {
+            true => read.began,
+            false => read.ended,
+        };
+        self.relayed_at = NonZeroU64::new(read_at.0.max(1)).filter(|_| self.is_lent);
         self.visitor.note_read(read);
     }
 
@@ -70,9 +74,8 @@ impl Door {
     #[inline]
     pub fn stamp(&mut self, writer: u64, end: usize, (polled_at, now): (Time, Time)) -> Stamp {
         // A side port may have stopped reading since, so that a close is stuck behind the input.
-        let read_until = self
-            .relayed_at
-            .map_or(Time::NEVER, |it| Time(it.get()) + GRACE);
+        let to_fill = GRACE * u32::from(!self.visitor.has_tls());
+        let read_until = (self.relayed_at).map_or(Time::NEVER, |it| Time(it.get()) + to_fill);
         self.visitor.note_poll(polled_at.min(read_until));
         let dates = self.visitor.settle_last();
         self.earlier.take_if(|earlier| {

@@ -8,6 +8,9 @@
 //! 3. Later writes wait for a closed client's writes to the same keys. For keys that are not known they wait
 //!    for [`GRACE`], and then go. That changes no date, so the master protects them.
 //!
+//! TLS has a close of its own, the *goodbye*, which the kernel takes for data. A client that has sent it may keep its
+//! socket open and acknowledge replies. So there only its requests and an empty socket show that it is there.
+//!
 //! All times are on the door's own clock.
 
 use crate::Time;
@@ -43,6 +46,8 @@ pub enum Socket {
     Open,
     /// It seems open, but a close may be waiting for room, on the client's machine.
     Full,
+    /// It seems open, but holds input that has yet to be decrypted, and may end in a goodbye.
+    Sealed,
     /// The client sends nothing more. It may have gone, or may still read.
     HungUp,
     Reset,
@@ -136,6 +141,20 @@ pub struct Visitor {
     is_reply_a_probe: bool,
     /// A kernel that dates no data does not report acknowledgements either.
     has_kernel_dates: bool,
+    /// Under TLS, whether the last read has left nothing.
+    is_tls_drained: Option<bool>,
+}
+
+impl Sighting {
+    /// Adds what TLS knows to what the kernel shows.
+    pub fn under_tls(self, has_said_goodbye: bool, has_unread: bool) -> Sighting {
+        let socket = match self.socket {
+            Socket::Open | Socket::Full if has_said_goodbye => Socket::HungUp,
+            Socket::Open if has_unread => Socket::Sealed,
+            socket => socket,
+        };
+        Sighting { socket, ..self }
+    }
 }
 
 impl Read {
@@ -161,6 +180,17 @@ impl Visitor {
             empty_at: connected_after,
             ..Visitor::default()
         }
+    }
+
+    /// It must come before the first read. Looks must then be made [under TLS](Sighting::under_tls), and no poll
+    /// counts while the socket has unread input.
+    pub fn note_tls(&mut self) {
+        self.is_tls_drained = Some(false);
+    }
+
+    #[inline]
+    pub fn has_tls(&self) -> bool {
+        self.is_tls_drained.is_some()
     }
 
     /// After a lull, the door should first look at a socket that holds over a kilobyte. Small packets can fill it.
@@ -193,13 +223,15 @@ impl Visitor {
         self.came_by = Some(arrived);
         let date = (self.last.date).max(if self.has_hung_up() { seen } else { arrived });
         (self.empty_at, self.read_at) = (empty_at, read.ended);
+        self.is_tls_drained = self.is_tls_drained.and(Some(read.is_drained));
         if read.is_drained {
             self.note_room(read.ended);
         }
         self.last = Dates {
             date,
             seen,
-            deadline: seen.min(empty_at) + GRACE,
+            // A later write may be read before the goodbye, and so does not wait for this one.
+            deadline: seen.min(empty_at) + GRACE * u32::from(!self.has_tls()),
             is_provisional: read.arrived.is_none() || self.last.is_provisional && arrived < date,
         };
         self.last
@@ -209,7 +241,7 @@ impl Visitor {
     /// socket for longer than [`GRACE`], without saying so by a read or a look.
     #[inline]
     pub fn note_poll(&mut self, at: Time) {
-        if !self.has_hung_up() {
+        if !self.has_hung_up() && self.is_tls_drained != Some(false) {
             self.note_no_close(at);
         }
     }
@@ -219,6 +251,8 @@ impl Visitor {
     #[inline]
     pub fn settle(&self, dates: Dates) -> Dates {
         let latest = match dates.is_provisional && self.may_have_closed() {
+            _ if dates.is_provisional && self.is_tls_drained == Some(false) => self.seen_at,
+            true if self.has_tls() => self.seen_at,
             true => self.open_at,
             false => Time::NEVER,
         };
@@ -257,13 +291,14 @@ impl Visitor {
 
     /// `now` is from before the look. `told_until` is the door's last poll for closes that came before this client's
     /// close. It must be no earlier than the date of any write that the door has passed on before that close.
-    pub fn observe(&mut self, now: Time, sighting: Sighting, told_until: Time) {
+    pub fn observe(&mut self, now: Time, mut sighting: Sighting, told_until: Time) {
+        sighting.is_reading &= !self.has_tls();
         if !self.has_hung_up() {
             self.open_at = self.open_at.max(told_until.min(now));
         }
         let socket = match (self.sighting.socket, sighting.socket) {
             (Socket::Reset, _) => Socket::Reset,
-            (Socket::HungUp, Socket::Open | Socket::Full) => Socket::HungUp,
+            (Socket::HungUp, Socket::Open | Socket::Full | Socket::Sealed) => Socket::HungUp,
             (_, socket) => socket,
         };
         (self.sighting, self.looked_at) = (Sighting { socket, ..sighting }, now);
@@ -274,13 +309,13 @@ impl Visitor {
                 self.note_room(now);
                 self.note_no_close(now);
             }
-            Socket::HungUp => {}
+            Socket::Sealed | Socket::HungUp => {}
         }
         if sighting.is_reading {
             (self.seen_at, self.open_at) = (now, now);
         }
         // A socket that is closed answers data with a reset.
-        if self.has_kernel_dates && !sighting.has_unacknowledged {
+        if self.heeds_acknowledgements() && !sighting.has_unacknowledged {
             if self.replied_at > self.seen_at {
                 (self.seen_at, self.resent_until) = (self.replied_at, Time(0));
             }
@@ -293,7 +328,7 @@ impl Visitor {
     #[inline]
     pub fn wants_look(&self, now: Time) -> bool {
         let could_show = !self.may_have_closed() && self.held_back_until != Time::NEVER
-            || self.replied_at > self.seen_at && self.sighting.socket != Socket::Reset;
+            || self.replied_at > self.seen_at && !self.is_reset() && !self.has_tls();
         could_show && now > self.seen_at + GRACE / 2 && now >= self.looked_at + LOOK_LASTS
     }
 
@@ -315,8 +350,11 @@ impl Visitor {
             // A reply that it has taken proves nothing of any later time.
             _ if self.seen_at > seen => Verdict::WasThere(self.seen_at),
             (Socket::Reset, _) => Verdict::Gone,
-            (Socket::Open, _) | (Socket::Full, Search::GoesOn) => Verdict::Undecided,
-            _ if self.has_kernel_dates
+            (Socket::Sealed, Search::Exhausted) => Verdict::There,
+            (Socket::Open | Socket::Sealed, _) | (Socket::Full, Search::GoesOn) => {
+                Verdict::Undecided
+            }
+            _ if self.heeds_acknowledgements()
                 && (sighting.has_unacknowledged || prospect.has_replies_due) =>
             {
                 Verdict::Undecided
@@ -381,6 +419,10 @@ impl Visitor {
     #[inline]
     pub fn may_hide_close(&self, at: Time) -> bool {
         at < self.held_back_until.max(self.resent_until)
+    }
+
+    fn heeds_acknowledgements(&self) -> bool {
+        self.has_kernel_dates && !self.has_tls()
     }
 
     #[inline]

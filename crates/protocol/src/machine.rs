@@ -105,6 +105,9 @@ pub trait ClientPort {
     /// Says that a connection which has just been opened was made after this time.
     fn date_connection(&mut self, client: ClientId, after: Time);
 
+    /// The same connection has TLS. See [`Visitor::note_tls`](crate::door::Visitor::note_tls).
+    fn note_tls(&mut self, client: ClientId);
+
     /// Whether it has yet to log in. Until then, the driver may close it to make room.
     fn awaits_login(&self, client: ClientId) -> bool;
 

@@ -41,7 +41,7 @@ struct State {
     accepted_until: Time,
     /// The connections that have come since the last look, and had closed already.
     new: HashSet<u64>,
-    /// What was reported during the last look, from a [`LISTENER`] on.
+    /// What was reported during the last look, from a [`LISTENER`] on, and the goodbyes since.
     deferred: Vec<u64>,
 }
 
@@ -70,6 +70,11 @@ impl Door {
         lock(&self.state).listeners.clear();
     }
 
+    /// The next look lists this client as closed, which the kernel cannot know.
+    pub fn note_goodbye(&self, guest: &Guest) {
+        lock(&self.state).deferred.push(guest.number);
+    }
+
     /// An accepted connection's close that has not been found came after this.
     #[inline]
     pub fn told_until(&self) -> Time {
@@ -83,7 +88,9 @@ impl Porter<'_> {
         let door = &self.common.door;
         let state = &mut *lock(&door.state);
         let (began, told_until) = (self.kernel.now(), door.told_until());
-        for guest in self.take_closes(state) {
+        // The kernel's report of a close may follow a goodbye.
+        let closed = self.take_closes(state).into_iter();
+        for guest in closed.filter(|it| it.close.get().is_none()) {
             self.common.mail.send_made(guest.thread, || {
                 let id = self.common.id_of_client(guest.number);
                 let close = self.common.list.note_close(id);

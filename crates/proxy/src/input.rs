@@ -157,7 +157,7 @@ impl Input {
             .max(idle_at);
         let read = Read {
             idle_at,
-            arrived: (seat.socket.borrow().as_ref()).and_then(|it| it.arrival(after, ended)),
+            arrived: seat.arrival((after, ended), left > 0),
             began,
             ended,
             backlog_bytes: if seat.is_tcp { taken + left } else { 0 },

@@ -56,6 +56,7 @@ mod session;
 mod silence;
 mod stats;
 mod threads;
+mod tls;
 
 pub use stats::{Counter, Counters, Stats};
 pub use threads::Common;

@@ -5,6 +5,7 @@ use crate::kernel::{Accepted, Listener};
 use crate::pipeline::{Pipeline, Seat};
 use crate::seats::Guest;
 use crate::session::{self, UNAUTHENTICATED_TIMEOUT};
+use crate::tls::{Overlay, Tls, Underlay};
 use scatterback_protocol::Time;
 use scatterback_runtime::tls::Acceptor;
 use std::future::poll_fn;
@@ -94,10 +95,14 @@ pub fn seat(proxy: &Rc<Proxy>, guest: Arc<Guest>, accepted: Accepted, entrance: 
     let Some(acceptor) = acceptor.filter(|_| entrance.has_tls) else {
         return drop(spawn_local(session::serve(proxy, pipeline, stream)));
     };
+    pipeline.host.tls.set(Some(Tls::Open));
+    pipeline.note_tls();
     spawn_local(async move {
         let greeting = timeout(
             UNAUTHENTICATED_TIMEOUT,
-            proxy.greeter.greet(&acceptor, stream, &pipeline.host),
+            proxy
+                .greeter
+                .greet(&acceptor, Underlay::new(stream), &pipeline.host),
         );
         let stream = tokio::select! {
             result = greeting => result.ok(),
@@ -107,7 +112,10 @@ pub fn seat(proxy: &Rc<Proxy>, guest: Arc<Guest>, accepted: Accepted, entrance: 
             client.welcome();
         }
         match stream {
-            Some(Ok(stream)) => session::serve(proxy, pipeline, Box::new(stream)).await,
+            Some(Ok(stream)) => {
+                let stream = Box::new(Overlay::new(stream, pipeline.clone()));
+                session::serve(proxy, pipeline, stream).await
+            }
             _ => {
                 pipeline.host.take_socket();
                 pipeline.pass(u64::MAX)

@@ -12,6 +12,7 @@ use crate::map::Node;
 use crate::output::Output;
 use crate::replies;
 use crate::silence::Silence;
+use crate::tls::Tls;
 use crate::{kernel, lock};
 use futures_util::FutureExt;
 use scatterback_client::Error;
@@ -19,6 +20,7 @@ use scatterback_client::routing::pause;
 use scatterback_protocol::Time;
 use scatterback_protocol::door::{SHOWS_A_WAIT, Search, Sighting, Socket, Verdict};
 use scatterback_protocol::stamp::{GRACE, LATE};
+use scatterback_protocol::time::earlier;
 use scatterback_resp::slot::Slot;
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -43,6 +45,7 @@ pub struct Seat {
     /// None once the connection has ended.
     pub socket: RefCell<Option<Arc<dyn kernel::Socket>>>,
     pub is_tcp: bool,
+    pub tls: Cell<Option<Tls>>,
     pub silence: Silence,
     pub has_hung_up: Latch,
     /// A close may be stuck behind its unread input.
@@ -54,6 +57,8 @@ pub struct Seat {
     /// After it has hung up: its oldest request, and at how many looks that has been the same with no reply sent.
     pub stalls: Cell<(Place, u32)>,
     pub trades: Semaphore,
+    /// The revision of the functions that its last change has made.
+    pub own_revision: Cell<i64>,
     /// A job with a script is under way.
     is_scripting: watch::Sender<bool>,
 }
@@ -82,6 +87,7 @@ impl Seat {
             cluster,
             socket: RefCell::new(Some(socket)),
             is_tcp: client.guest.is_tcp,
+            tls: Cell::new(None),
             silence: Silence::default(),
             has_hung_up: Latch::default(),
             must_read_on: Notify::new(),
@@ -89,6 +95,7 @@ impl Seat {
             held_at: Cell::new(None),
             stalls: Cell::new((Place(0), 0)),
             trades: Semaphore::new(TRADES_MAX),
+            own_revision: Cell::new(0),
             is_scripting: watch::Sender::new(false),
         }
     }
@@ -102,6 +109,22 @@ impl Seat {
             .borrow()
             .as_ref()
             .map_or(0, |it| it.unread_bytes())
+    }
+
+    /// When the last byte that was read arrived, which was after this time.
+    #[inline]
+    pub fn arrival(&self, (after, now): (Time, Time), has_left_some: bool) -> Option<Time> {
+        let socket = self.socket.borrow();
+        let socket = socket.as_ref()?;
+        let arrived = socket.arrival(after, now)?;
+        // Linux gives unread data the date of the close behind it, which may come long after a goodbye.
+        let may_end = |it| has_left_some || it == Tls::HasSaidGoodbye;
+        Some(
+            match self.tls.get().is_some_and(may_end) && socket.has_hung_up() {
+                true => earlier(arrived, socket.stay()).max(after),
+                false => arrived,
+            },
+        )
     }
 
     /// It must be called before the connection is closed.
@@ -161,7 +184,10 @@ impl Host for Seat {
             socket: Socket::Reset,
             ..Sighting::default()
         };
-        self.socket().map_or(ended, |it| it.sight())
+        let sighting = self.socket().map_or(ended, |it| it.sight());
+        self.tls.get().map_or(sighting, |it| {
+            sighting.under_tls(it == Tls::HasSaidGoodbye, self.unread_bytes() > 0)
+        })
     }
 
     fn still_reads(&self) -> bool {
@@ -345,9 +371,21 @@ impl Pipeline {
 
     /// Fails unless the client is shown to be there.
     pub async fn confirm(&self, ask: Ask, arrived: Instant) -> Result<(), Error> {
+        (self.confirm_since(ask, Time::NEVER, arrived).await).map(drop)
+    }
+
+    /// The same for any sign of life from after that time. Returns the time of the sign.
+    pub async fn confirm_since(
+        &self,
+        ask: Ask,
+        since: Time,
+        arrived: Instant,
+    ) -> Result<Time, Error> {
         loop {
-            match self.judge(ask) {
-                Verdict::There | Verdict::WasThere(_) => return Ok(()),
+            let now = self.host.cluster.time();
+            match self.judge(ask, since) {
+                Verdict::There => return Ok(now),
+                Verdict::WasThere(at) => return Ok(at),
                 Verdict::Undecided if arrived.elapsed() < self.host.cluster.timeout => {
                     sleep(pause(arrived.elapsed(), 0)).await
                 }

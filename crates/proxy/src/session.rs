@@ -667,7 +667,13 @@ impl Session {
             "pubsub" => proxy.hub.pubsub(origin, args).await,
             "script" => cluster.common.scripts.script(cluster, origin, args).await,
             "function" => {
-                functions::function(cluster, &cluster.common.scripts, origin, (entry, args)).await
+                functions::function(
+                    &self.pipeline,
+                    &cluster.common.scripts,
+                    origin,
+                    (entry, args),
+                )
+                .await
             }
             "info" => Ok(info::info(&proxy, origin, args).await),
             "dbsize" => whole::dbsize(cluster, origin).await,

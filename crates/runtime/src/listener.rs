@@ -83,15 +83,15 @@ impl Listener {
         self.accepted + crate::sys::tcp_info(self.as_raw_fd()).packets_under_way
     }
 
-    pub fn accept(&mut self, now: Time) -> Vec<TcpStream> {
+    pub fn accept(&mut self, now: Time) -> Vec<(TcpStream, Addr)> {
         self.accept_some(now, ACCEPTS_PER_TURN_MAX)
     }
 
-    pub fn accept_some(&mut self, now: Time, count: usize) -> Vec<TcpStream> {
+    pub fn accept_some(&mut self, now: Time, count: usize) -> Vec<(TcpStream, Addr)> {
         let mut streams = Vec::new();
         while self.due <= now && streams.len() < count {
             match self.socket.accept() {
-                Ok((stream, _)) => streams.push(stream),
+                Ok(accepted) => streams.push(accepted),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => self.due = Time::NEVER,
                 Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
                 Err(error) => {

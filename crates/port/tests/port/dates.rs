@@ -688,3 +688,16 @@ fn full_memory_refuses_no_write_for_its_dates() {
         rig.clock.now
     );
 }
+
+#[test]
+fn a_link_that_was_reset_before_its_first_request_runs_no_other() {
+    for (greeting, expected) in [("PING", ":1"), ("CLIENT NO-HOLD ON", ":0")] {
+        let rig = &mut Rig::new();
+        begin(rig);
+        rig.wait_ms(100);
+        rig.show(1, scatterback_protocol::door::Socket::Reset);
+        rig.send(1, &format!("{greeting};SET k 1"));
+        rig.wait_ms(100);
+        assert_eq!(rig.ask("EXISTS k"), expected, "{}", rig.read(1));
+    }
+}

@@ -222,3 +222,28 @@ fn a_full_socket_is_read_until_its_close_comes_or_cannot_be_stuck() {
     });
     assert_eq!(verdicts, [Verdict::Undecided, Verdict::There]);
 }
+
+#[test]
+fn under_tls_only_input_and_an_empty_socket_show_that_a_client_is_there() {
+    let mut visitor = Visitor::new(at(0));
+    visitor.note_tls();
+    let first = Read {
+        is_drained: false,
+        ..read(Some(150), 151, 30)
+    };
+    let dates = visitor.note_read(first);
+    assert!(dates.deadline <= dates.seen);
+    visitor.note_poll(at(200));
+    visitor.note_reply(at(210));
+    let reading = Sighting {
+        is_reading: true,
+        ..Sighting::default()
+    };
+    visitor.observe(at(220), reading.under_tls(false, true), at(220));
+    assert_eq!(visitor.after_late(at(150), NOTHING_DUE), Verdict::Undecided);
+    for (has_said_goodbye, verdict) in [(false, Verdict::There), (true, Verdict::Gone)] {
+        let mut visitor = visitor;
+        visitor.observe(at(230), reading.under_tls(has_said_goodbye, false), at(230));
+        assert_eq!(visitor.after_late(at(150), NOTHING_DUE), verdict);
+    }
+}

@@ -1,8 +1,8 @@
 //! `FLUSHALL` and `FLUSHDB`. A flush is not atomic, on a node or here, so a failure may have deleted some keys.
 //!
 //! It goes key by key, and leaves those that were written after its client was last seen (rule: no-late-writes).
-//! If it has left any and the client is still there, it goes again and leaves none. That attempt is stopped if the
-//! client closes.
+//! If it has left any and the client is still there, it goes again with that sign of life, and the master keeps those
+//! keys for it. A repeat is stopped if the client closes. Below feature level 9 it leaves no key.
 
 use super::whole::{RANGES_AT_ONCE, in_slots, sum_up};
 use crate::cluster::{Cluster, Lane};
@@ -31,8 +31,8 @@ struct Flush<'a> {
     origin: Origin,
     ask: Ask,
     args: Args<'a>,
-    /// So many attempts are under way that leave no key.
-    unsparing: Cell<usize>,
+    /// So many attempts are under way that are repeats, or leave no key.
+    to_stop: Cell<usize>,
     has_left_keys: Cell<bool>,
 }
 
@@ -57,14 +57,14 @@ pub async fn flush(
         origin,
         ask,
         args,
-        unsparing: Cell::new(0),
+        to_stop: Cell::new(0),
         has_left_keys: Cell::new(false),
     };
     let runs = stream::iter(seat.cluster.map().ranges()).map(|slots| flush.cover(slots));
     let runs = runs.buffer_unordered(RANGES_AT_ONCE).collect();
     let watch = async {
         seat.has_hung_up.wait().await;
-        if flush.unsparing.get() > 0 {
+        if flush.to_stop.get() > 0 {
             stop(&seat.cluster, origin);
         }
         std::future::pending().await
@@ -91,31 +91,26 @@ impl Flush<'_> {
     /// The range may have several owners by now.
     async fn cover(&self, mut slots: SlotRange) -> Result<(), Error> {
         let (cluster, origin) = (&*self.pipeline.host.cluster, self.origin);
-        let (mut attempts, mut is_repeat) = (Attempts::new(cluster, slots.first, origin), false);
+        // For a repeat, when the client was seen.
+        let (mut attempts, mut seen) = (Attempts::new(cluster, slots.first, origin), None);
         loop {
             let node = attempts.next_node().await?;
             let last = cluster.map().range_from(slots.first).last.min(slots.last);
             let reply = match self
-                .attempt(&mut attempts, node, in_slots(slots.first, last), is_repeat)
+                .attempt(&mut attempts, node, in_slots(slots.first, last), seen)
                 .await
             {
                 Ok(reply) => reply,
                 Err(error) => {
-                    is_repeat = false;
+                    seen = None;
                     attempts.pause_after(error, node).await?;
                     continue;
                 }
             };
             if frames::error(&reply).is_none_or(|it| it != FLUSH_LEFT_KEYS) {
                 unless_error(reply)?;
-            } else if !is_repeat
-                && self
-                    .pipeline
-                    .confirm(self.ask, origin.arrived)
-                    .await
-                    .is_ok()
-            {
-                (is_repeat, attempts.retries.in_doubt) = (true, true);
+            } else if let Some(at) = self.sign_of_life(seen).await {
+                (seen, attempts.retries.in_doubt) = (Some(at), true);
                 continue;
             } else {
                 self.has_left_keys.set(true);
@@ -123,9 +118,22 @@ impl Flush<'_> {
             let Some(next) = after(last).filter(|&next| next <= slots.last) else {
                 return Ok(());
             };
-            (slots.first, is_repeat) = (next, false);
+            (slots.first, seen) = (next, None);
             attempts = Attempts::new(cluster, next, origin);
         }
+    }
+
+    /// After a pass that has left keys. None if there is to be no other.
+    async fn sign_of_life(&self, last: Option<Time>) -> Option<Time> {
+        let (cluster, arrived) = (&self.pipeline.host.cluster, self.origin.arrived);
+        let now = cluster.time();
+        if last.is_some() {
+            let is_dated = cluster.clock().covers(self.ask.dates.date);
+            (is_dated && arrived.elapsed() < cluster.timeout).then_some(())?;
+            // The master keeps the keys for longer, and this door's clock may lag.
+            sleep(GRACE / 10).await;
+        }
+        (self.pipeline.confirm_since(self.ask, now, arrived).await).ok()
     }
 
     async fn attempt(
@@ -133,15 +141,12 @@ impl Flush<'_> {
         attempts: &mut Attempts<'_>,
         node: Node,
         mut command: Command,
-        is_repeat: bool,
+        seen: Option<Time>,
     ) -> Result<Vec<u8>, Error> {
-        let stamp = attempts.in_time(self.stamp(node)).await;
-        let mut stamp = stamp.map_err(|error| Kind::Question.weigh(error))?;
-        let is_unsparing = is_repeat || stamp.undated == Some(Undated::Open);
-        if is_repeat {
-            stamp.seen = Time::NEVER;
-        }
-        if stamp.undated.is_none() || !is_unsparing {
+        let stamp = attempts.in_time(self.stamp(node, seen)).await;
+        let stamp = stamp.map_err(|error| Kind::Question.weigh(error))?;
+        let is_unsparing = (stamp.undated).is_some_and(|it| seen.is_some() || it == Undated::Open);
+        if !is_unsparing {
             let mut word = Vec::new();
             Stamp {
                 deadline: Time(0),
@@ -152,16 +157,21 @@ impl Flush<'_> {
         }
         let command = self.args.iter().fold(command, Command::arg);
         let to = (node, self.origin.caller);
-        self.unsparing.update(|it| it + usize::from(is_unsparing));
+        self.to_stop
+            .update(|it| it + usize::from(is_unsparing || seen.is_some()));
         let reply = fence::send_repeatable(attempts.cluster, attempts, to, &command).await;
-        self.unsparing.update(|it| it - usize::from(is_unsparing));
+        self.to_stop
+            .update(|it| it - usize::from(is_unsparing || seen.is_some()));
         reply
     }
 
-    async fn stamp(&self, node: Node) -> Result<Stamp, Error> {
+    async fn stamp(&self, node: Node, seen: Option<Time>) -> Result<Stamp, Error> {
         let cluster = &self.pipeline.host.cluster;
         loop {
-            if let Some(stamp) = self.pipeline.stamp_alone(self.ask, &cluster.clock_of(node)) {
+            if let Some(stamp) = self
+                .pipeline
+                .stamp_alone(self.ask, seen, &cluster.clock_of(node))
+            {
                 return Ok(stamp);
             }
             let (sender, receiver) = oneshot::channel();

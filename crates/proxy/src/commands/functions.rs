@@ -2,9 +2,12 @@
 
 use super::scripts::Scripts;
 use crate::any_node;
-use crate::cluster::Cluster;
+use crate::machine::Routes;
+use crate::pipeline::Pipeline;
+use crate::replies::unexpected;
 use crate::request::Origin;
 use scatterback_client::{Command, Error};
+use scatterback_protocol::time::earlier;
 use scatterback_resp::words::{Args, Keyword, parse_integer};
 use scatterback_spec::{Command as Entry, Does};
 use std::time::Duration;
@@ -14,15 +17,16 @@ use tokio::time::sleep;
 const PAUSE: Duration = Duration::from_millis(5);
 
 pub async fn function(
-    cluster: &Cluster,
+    pipeline: &Pipeline,
     scripts: &Scripts,
     origin: Origin,
     (entry, args): (&Entry, Args<'_>),
 ) -> Result<Vec<u8>, Error> {
+    let cluster = &*pipeline.host.cluster;
     match Keyword::new(args[1]).as_str() {
         "kill" => scripts.script(cluster, origin, args).await,
         _ if entry.does(Some(args[1])) == Some(Does::Configures) => {
-            change(cluster, origin, args).await
+            change(pipeline, origin, args).await
         }
         _ => any_node::question(cluster, origin, Command::from_words(args)).await,
     }
@@ -31,8 +35,11 @@ pub async fn function(
 /// Each attempt is for one revision of the functions, so that one which a slow node runs later undoes
 /// nothing. A node that has another revision says which, unless it finds the receipt of an attempt
 /// (rule: functions-change-once). The first attempt is for none, and so only asks.
-async fn change(cluster: &Cluster, origin: Origin, args: Args<'_>) -> Result<Vec<u8>, Error> {
-    let (mut revision, mut id) = (-1, None);
+///
+/// It takes no other client's revision unless its own client has been there since that was made.
+async fn change(pipeline: &Pipeline, origin: Origin, args: Args<'_>) -> Result<Vec<u8>, Error> {
+    let (seat, ask) = (&pipeline.host, origin.client.ok_or_else(unexpected)?);
+    let (cluster, mut revision, mut id) = (&*seat.cluster, -1, None);
     loop {
         let mut command = Command::keyless("FUNCTION")
             .arg("ATREVISION")
@@ -53,10 +60,21 @@ async fn change(cluster: &Cluster, origin: Origin, args: Args<'_>) -> Result<Vec
                 if words.next() == Some(b"ID") {
                     id = Some(fastrand::i64(0..));
                 }
+                let age_us = words.next().and_then(parse_integer).unwrap_or_default();
+                let made_by = earlier(cluster.time(), Duration::from_micros(age_us.max(0) as u64));
+                if revision > tried && revision != seat.own_revision.get() {
+                    // If this fails, no attempt has been made or can be, since the node has found no receipt.
+                    pipeline.confirm_since(ask, made_by, origin.arrived).await?;
+                }
             }
             // These concern one attempt, and another may have been made.
             None if reply.starts_with(b"-INDOUBT ") || reply.starts_with(b"-LATE ") => {}
-            None => return Ok(reply),
+            None => {
+                if id.is_some() && (!reply.starts_with(b"-") || reply.starts_with(b"-ERR ")) {
+                    seat.own_revision.set(revision + 1);
+                }
+                return Ok(reply);
+            }
         }
         if revision == tried {
             sleep(PAUSE).await;

@@ -93,6 +93,14 @@ impl<H: Host> Pipeline<H> {
         self.id
     }
 
+    pub fn note_tls(&self) {
+        self.visit.note_tls()
+    }
+
+    pub fn last_seen(&self) -> Time {
+        self.visit.last_seen()
+    }
+
     /// Whether to [look](Self::look) before the next read.
     #[inline]
     pub fn wants_look(&self, now: Time) -> bool {
@@ -331,9 +339,9 @@ impl<H: Host> Pipeline<H> {
         }
     }
 
-    /// Whether the client is there just now.
-    pub fn judge(&self, ask: Ask) -> Verdict {
-        let verdict = self.visit.judge(&self.host, ask, Time::NEVER, true);
+    /// Whether the client has been there since that time. For [`Time::NEVER`], whether it is there just now.
+    pub fn judge(&self, ask: Ask, since: Time) -> Verdict {
+        let verdict = self.visit.judge(&self.host, ask, since, true);
         self.tidy();
         verdict
     }
@@ -404,10 +412,11 @@ impl<H: Host> Pipeline<H> {
         self.visit.has_hung_up()
     }
 
-    /// For a flush. None while the clock that it needs is not known.
-    pub fn stamp_alone(&self, ask: Ask, master: &LinkClock) -> Option<Stamp> {
+    /// For a flush. None while the clock that it needs is not known. A repeat says when its client was `seen`.
+    pub fn stamp_alone(&self, ask: Ask, seen: Option<Time>, master: &LinkClock) -> Option<Stamp> {
         self.look();
         let (routes, mut stamping) = (self.host.routes(), Stamping::of(ask.dates));
+        seen.into_iter().for_each(|it| stamping.repeat(it));
         let clock = routes.clock();
         (!clock.is_awaited() && (clock.covers(ask.dates.date) || master.is_known()))
             .then(|| self.stamp(ask, &mut stamping, master, routes.time()))

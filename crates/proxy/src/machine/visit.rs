@@ -71,6 +71,10 @@ impl Stamping {
         }
     }
 
+    pub(super) fn repeat(&mut self, seen: Time) {
+        (self.seen, self.is_repeat) = (seen, true);
+    }
+
     /// From now on, only a client that is shown to be there at that moment has it sent.
     pub(super) fn demand_proof(&mut self) {
         (self.seen, self.undated) = (Time::NEVER, None);
@@ -98,6 +102,10 @@ impl Visit {
         self.last_read
             .set(self.visitor.borrow_mut().note_read(read));
         self.last_read.get()
+    }
+
+    pub fn note_tls(&self) {
+        self.visitor.borrow_mut().note_tls()
     }
 
     pub fn take_input(&self, dates: Dates) {

@@ -21,10 +21,10 @@ use crate::tls::Acceptor;
 use mio::Registry;
 use mio::event::Event;
 use mio::net::TcpStream;
-use scatterback_protocol::Time;
 use scatterback_protocol::door;
 use scatterback_protocol::machine::{ClientId, ClientPort};
 use scatterback_protocol::stamp::GRACE;
+use scatterback_protocol::{Addr, Time};
 use socket::{READ_BYTES_MAX, Socket, Sockets, WRITE_BYTES_MAX};
 use std::collections::{BTreeMap, VecDeque};
 use std::io::{ErrorKind, IoSlice, Write};
@@ -164,8 +164,8 @@ impl Clients {
             Some(_) => self.listener.accept_some(now, 4 * HELLOS_PER_TURN_MAX),
             None => self.listener.accept(now),
         };
-        for stream in streams {
-            self.admit(stream, port);
+        for (stream, addr) in streams {
+            self.admit(stream, addr, port);
         }
         for _ in 0..self.hung_up.len().min(HANG_UPS_PER_TURN_MAX) {
             let (key, before) = self.hung_up.pop_front().expect("it has so many");
@@ -205,7 +205,12 @@ impl Clients {
     /// It must come last before the node is polled.
     #[inline]
     pub fn tell_of_poll(&self, port: &mut dyn ClientPort) {
-        let unread_since = self.to_read.front().map_or(Time::NEVER, |it| it.1 + GRACE);
+        // A close can hide behind input that has had the time to fill its socket, and a goodbye in any.
+        let to_fill = GRACE * u32::from(self.tls.is_none());
+        let unread_since = self
+            .to_read
+            .front()
+            .map_or(Time::NEVER, |it| it.1 + to_fill);
         port.note_poll(self.noticed_until.min(unread_since).min(self.told_until()));
     }
 
@@ -249,12 +254,20 @@ impl Clients {
 
     /// The socket had no hang-up at `told_until`, unless that has been told.
     fn look(&mut self, key: usize, told_until: Time, port: &mut dyn ClientPort) {
-        let told_until = told_until.min(self.told_until());
+        let mut told_until = told_until.min(self.told_until());
         let Some(socket) = self.sockets.get_mut(key) else {
             return;
         };
         let (now, fd) = (clock::now(), socket.stream.socket.as_raw_fd());
         let mut sighting = glimpse(fd, true);
+        if socket.stream.session().is_some() {
+            let has_said_goodbye = socket.stream.has_said_goodbye();
+            sighting = sighting.under_tls(has_said_goodbye, unread_bytes(fd) > 0);
+            if has_said_goodbye {
+                // No poll has shown it.
+                told_until = told_until.min(socket.date.max(socket.idle_at));
+            }
+        }
         let relayed_bytes = socket.relayed.iter().map(|it| it.0.len()).sum::<usize>();
         if sighting.socket == door::Socket::Open && relayed_bytes >= door::FULL_BYTES {
             sighting.socket = door::Socket::Full;
@@ -274,6 +287,16 @@ impl Clients {
             port.date_hang_up(ClientId(key), date.unwrap_or(socket.date.max(told_until)));
         }
         port.observe(ClientId(key), now, sighting, told_until);
+    }
+
+    /// The port must know of it before it gets the input that it has ended.
+    #[inline]
+    fn tell_of_goodbye(&mut self, key: usize, port: &mut dyn ClientPort) {
+        let socket = &mut self.sockets[key];
+        if socket.stream.has_said_goodbye() && !socket.is_hang_up_dated {
+            socket.readiness.ending = true;
+            self.look(key, self.noticed_before, port);
+        }
     }
 
     /// Sends a few short replies, ahead of the turn's other sends. Long ones are passed over, since
@@ -338,15 +361,11 @@ impl Clients {
         }
     }
 
-    fn admit(&mut self, mut stream: TcpStream, port: &mut dyn ClientPort) {
+    fn admit(&mut self, mut stream: TcpStream, addr: Addr, port: &mut dyn ClientPort) {
         if self.sockets.len() - self.strangers.len() >= self.sockets_max {
             drop(stream.write(b"-ERR max number of clients reached\r\n"));
             return;
         }
-        // One that has been reset has no address, and none of its requests is to run.
-        let Ok(addr) = stream.peer_addr() else {
-            return;
-        };
         // Its first event comes only with the next turn, after others' later requests have run.
         let ending = has_hung_up(stream.as_raw_fd());
         let has_input = unread_bytes(stream.as_raw_fd()) > 0;
@@ -369,6 +388,9 @@ impl Clients {
             port.open(ClientId(key));
             port.set_address(ClientId(key), addr);
             port.date_connection(ClientId(key), self.accepted_until);
+            if session.is_some() {
+                port.note_tls(ClientId(key));
+            }
             let is_stranger = session.is_some() || port.awaits_login(ClientId(key));
             if is_stranger {
                 self.strangers.enter(key, addr.ip());
@@ -433,7 +455,14 @@ impl Clients {
         }
         let began = clock::now();
         if !is_over && !socket.relayed.is_empty() {
-            let relayed = std::mem::take(&mut socket.relayed);
+            let mut relayed = std::mem::take(&mut socket.relayed);
+            // A goodbye may have come since, and this thread's polls have not covered that time.
+            if socket.stream.session().is_some() {
+                relayed
+                    .iter_mut()
+                    .for_each(|it| it.1.read.is_drained = false);
+            }
+            self.tell_of_goodbye(key, port);
             for (bytes, it) in &relayed {
                 port.receive_dated(
                     ClientId(key),
@@ -459,6 +488,7 @@ impl Clients {
                 let of = Portion::LastRead(socket.stream.socket.as_raw_fd());
                 let read = self.almanac.dated(relayed, of, relayed.read.ended);
                 socket.date = read.arrived.unwrap_or(socket.date);
+                self.tell_of_goodbye(key, port);
                 port.receive_dated(ClientId(key), &buffer[..length], read);
                 self.plan_read(key);
                 return length + tls_work;

@@ -4,7 +4,7 @@ use crate::arrivals::Arrival;
 use crate::clock;
 use crate::readiness::Readiness;
 use crate::stream::Stream;
-use crate::sys::unread_bytes;
+use crate::sys::{has_hung_up, heard_after_data, unread_bytes};
 use scatterback_protocol::Time;
 use scatterback_protocol::door::Read;
 use scatterback_protocol::side::Relayed;
@@ -84,6 +84,12 @@ impl Socket {
     pub fn read(&mut self, buffer: &mut [u8], began: Time) -> io::Result<Relayed> {
         let length = self.stream.read_with_arrival(buffer, &mut self.arrival)?;
         let is_drained = length < buffer.len() && !self.stream.stopped_early();
+        let fd = self.stream.socket.as_raw_fd();
+        // Linux gives unread data the date of the close behind it, which may come long after a goodbye.
+        if length > 0 && self.stream.stopped_early() && has_hung_up(fd) {
+            let stay_ns = heard_after_data(fd).as_nanos() as u64;
+            self.arrival.0 = self.arrival.0.saturating_sub(stay_ns);
+        }
         let read = Read {
             idle_at: self.idle_at,
             arrived: None,

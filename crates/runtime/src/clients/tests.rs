@@ -25,6 +25,7 @@ struct Record {
     looks: usize,
     /// None unless the test expects some.
     resets: Option<usize>,
+    runs_after_reset: bool,
     has_users: bool,
     /// Any input counts as a login.
     strangers: BTreeSet<ClientId>,
@@ -45,6 +46,7 @@ impl ClientPort for Record {
         self.has_users && self.strangers.contains(&client)
     }
     fn date_connection(&mut self, _: ClientId, _: Time) {}
+    fn note_tls(&mut self, _: ClientId) {}
     fn note_poll(&mut self, at: Time) {
         self.polled_at = self.polled_at.max(at);
     }
@@ -64,7 +66,10 @@ impl ClientPort for Record {
         self.dates.insert(self.numbers[&client], at);
     }
     fn observe(&mut self, client: ClientId, _: Time, sighting: Sighting, _: Time) {
-        if matches!(sighting.socket, door::Socket::Open | door::Socket::Full) {
+        if matches!(
+            sighting.socket,
+            door::Socket::Open | door::Socket::Full | door::Socket::Sealed
+        ) {
             return;
         }
         if let (Some(resets), door::Socket::Reset) = (&mut self.resets, sighting.socket) {
@@ -82,7 +87,7 @@ impl ClientPort for Record {
         self.told_until = until;
     }
     fn runs_after_reset(&self, _: ClientId) -> bool {
-        false
+        self.runs_after_reset
     }
     fn wants_look(&self, _: ClientId) -> bool {
         false
@@ -140,6 +145,28 @@ impl Rig {
         let caller = Caller::connect(listener.addr()).unwrap();
         wait_until(|| listener.arrived() > before);
         caller
+    }
+
+    /// For the connections from now on. Returns a session for one of them.
+    fn turn_on_tls(&mut self) -> rustls::ClientConnection {
+        use crate::tls::Realm::Client;
+        let dir = tempfile::tempdir().unwrap();
+        let made = rcgen::generate_simple_self_signed(["node".into()]).unwrap();
+        let key = tempfile::NamedTempFile::new_in(dir.path()).unwrap();
+        std::fs::write(&key, made.signing_key.serialize_pem()).unwrap();
+        key.persist(Client.key(dir.path())).unwrap();
+        std::fs::write(Client.certificate(dir.path()), made.cert.pem()).unwrap();
+        self.clients.tls = Some(Acceptor::for_clients(dir.path()).unwrap());
+        let mut roots = rustls::RootCertStore::empty();
+        roots.add(made.cert.into()).unwrap();
+        let provider = rustls::crypto::aws_lc_rs::default_provider().into();
+        let config = rustls::ClientConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions();
+        let config = config
+            .unwrap()
+            .with_root_certificates(roots)
+            .with_no_client_auth();
+        rustls::ClientConnection::new(config.into(), "node".try_into().unwrap()).unwrap()
     }
 
     fn crowd(&self, count: usize) -> Vec<Caller> {
@@ -396,27 +423,10 @@ fn a_close_that_a_read_finds_before_its_event_is_looked_at() {
 /// The first connection stands for one whose handshake is over.
 #[test]
 fn a_storm_of_hellos_delays_neither_a_read_nor_a_write() {
-    use crate::tls::Realm::Client;
-    let (mut rig, dir) = (Rig::new(), tempfile::tempdir().unwrap());
+    let mut rig = Rig::new();
     let mut caller = rig.accepted();
-    let made = rcgen::generate_simple_self_signed(["node".into()]).unwrap();
-    let key = tempfile::NamedTempFile::new_in(dir.path()).unwrap();
-    std::fs::write(&key, made.signing_key.serialize_pem()).unwrap();
-    key.persist(Client.key(dir.path())).unwrap();
-    std::fs::write(Client.certificate(dir.path()), made.cert.pem()).unwrap();
-    rig.clients.tls = Some(Acceptor::for_clients(dir.path()).unwrap());
-    let provider = rustls::crypto::aws_lc_rs::default_provider().into();
-    let config =
-        rustls::ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
-    let config = config
-        .unwrap()
-        .with_root_certificates(rustls::RootCertStore::empty())
-        .with_no_client_auth();
-    let (session, mut hello) = (
-        rustls::ClientConnection::new(config.into(), "node".try_into().unwrap()),
-        Vec::new(),
-    );
-    session.unwrap().write_tls(&mut hello).unwrap();
+    let mut hello = Vec::new();
+    rig.turn_on_tls().write_tls(&mut hello).unwrap();
 
     let mut storm = rig.crowd(300);
     storm
@@ -492,4 +502,42 @@ fn a_crowd_that_closes_together_is_told_in_slices_and_before_a_later_write() {
                 .all(|it| rig.port.closes.contains_key(&number_of(it)))
         );
     }
+}
+
+#[test]
+fn a_connection_that_is_reset_before_it_is_accepted_is_read() {
+    let mut rig = Rig::new();
+    (rig.port.resets, rig.port.runs_after_reset) = (Some(0), true);
+    let mut caller = rig.connect();
+    let number = number_of(&caller);
+    send(&mut caller, false);
+    (socket2::SockRef::from(&caller).set_linger(Some(Duration::ZERO))).unwrap();
+    drop(caller);
+    rig.turn();
+    assert!(rig.port.inputs.contains_key(&number));
+}
+
+/// The socket stays open throughout.
+#[test]
+fn no_poll_vouches_for_a_client_whose_goodbye_is_unread_and_its_read_tells_of_the_close() {
+    let mut rig = Rig::new();
+    let (mut session, mut caller) = (rig.turn_on_tls(), rig.accepted());
+    caller.set_nonblocking(true).unwrap();
+    rig.turn_until(|rig| {
+        drop(session.complete_io(&mut caller));
+        rig.clients.strangers.len() == 0
+    });
+    session.writer().write_all(b"SET").unwrap();
+    session.send_close_notify();
+    session.write_tls(&mut caller).unwrap();
+    wait_until(|| tcp_info(caller.as_raw_fd()).packets_under_way == 0);
+    let (closed_at, number) = (clock::now(), number_of(&caller));
+    for _ in 0..3 {
+        rig.poll();
+        rig.clients.tell_of_poll(&mut rig.port);
+    }
+    assert!(rig.port.polled_at <= closed_at);
+    rig.receive();
+    assert!(rig.port.inputs.contains_key(&number));
+    assert!(rig.port.closes[&number] <= closed_at);
 }

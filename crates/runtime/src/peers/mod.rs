@@ -160,7 +160,7 @@ impl Peers {
 
     /// Accepts connections, and gives up those whose time is over.
     pub fn maintain(&mut self, now: Time) {
-        for stream in self.listener.accept(now) {
+        for (stream, _) in self.listener.accept(now) {
             if let Ok(caller) = stream.peer_addr()
                 && let Ok(key) = self.adopt(stream, |tls| Ok(tls.accept()?.into()), now)
             {

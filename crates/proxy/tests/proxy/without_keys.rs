@@ -1,0 +1,77 @@
+//! Flushes and changes of the functions whose clients have left (rule: no-late-writes).
+
+use crate::giving_up::await_clients;
+use crate::late::{NEW, PATIENCE};
+use crate::rig::{Rig, sleep};
+use std::sync::atomic::{AtomicI64, Ordering::SeqCst};
+
+/// Each pass is on its way for a while, and the client has sent `FLUSHALL`.
+fn with_slow_flush() -> (Rig, crate::rig::Connection) {
+    let rig = Rig::real(
+        |it| it.timeout *= 3,
+        |it| {
+            (it.command.contains("FLUSHALL"))
+                .then(|| sleep(PATIENCE))
+                .and(None)
+        },
+    );
+    rig.nodes.port.ask("HSET hot old 1");
+    let mut client = rig.connect();
+    client.ask("FLUSHALL", 0);
+    (rig, client)
+}
+
+#[test]
+fn the_repeat_of_a_flush_leaves_what_is_written_after_its_client_has_closed() {
+    let (rig, client) = with_slow_flush();
+    sleep(PATIENCE / 2);
+    rig.nodes.port.ask("HSET hot other 1");
+    rig.await_request("FLUSHALL", 1);
+    sleep(PATIENCE / 4);
+    drop(client);
+    sleep(PATIENCE / 4);
+    rig.nodes.port.ask("SET k new");
+    assert!(await_clients(&rig, 0, 20));
+    sleep(PATIENCE);
+    assert_eq!(rig.nodes.port.ask("GET k"), NEW);
+    assert_eq!(rig.nodes.port.ask("EXISTS hot"), ":0");
+}
+
+#[test]
+fn a_flush_over_a_slow_link_ends_although_old_and_new_keys_are_written_all_the_time() {
+    let (rig, mut client) = with_slow_flush();
+    for round in (0..).take_while(|_| !client.has_reply()) {
+        rig.nodes.port.ask(&format!("SET k{round} 1"));
+        rig.nodes.port.ask("HSET hot other 1");
+        sleep(PATIENCE / 10);
+    }
+    assert_eq!(client.read(1), "+OK");
+    assert_eq!(rig.nodes.port.ask("HEXISTS hot old"), ":0");
+}
+
+/// The node's first answer takes a while. Its revision is so old by then, and it makes each change that names it.
+fn changes_made(age: std::time::Duration, has_left: bool) -> usize {
+    let revision = AtomicI64::new(5);
+    let rig = Rig::new(1, move |it| {
+        let words = it.command.strip_prefix("FUNCTION ATREVISION ")?;
+        if !words.starts_with("-1") {
+            revision.fetch_add(1, SeqCst);
+            return Some("+OK".into());
+        }
+        sleep(PATIENCE);
+        let age_us = age.as_micros() * u128::from(revision.load(SeqCst) == 5);
+        Some(format!("-REVISION {} ID {age_us}", revision.load(SeqCst)))
+    });
+    let mut client = Some(rig.connect());
+    (client.as_mut().unwrap()).ask("CLIENT REPLY OFF;FUNCTION DELETE a;FUNCTION DELETE b", 0);
+    client.take_if(|_| has_left);
+    sleep(PATIENCE * 5);
+    rig.seen(" ID ").len()
+}
+
+#[test]
+fn a_change_of_the_functions_takes_no_revision_from_after_its_clients_close_but_its_own() {
+    assert_eq!(changes_made(PATIENCE / 2, false), 2);
+    assert_eq!(changes_made(PATIENCE * 2, true), 2);
+    assert_eq!(changes_made(PATIENCE / 2, true), 0);
+}

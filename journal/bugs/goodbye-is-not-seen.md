@@ -1,0 +1,28 @@
+# Under TLS, a close by `close_notify` was not seen
+
+**State:** fixed. An independent test of 88878fe3 found it.
+
+**How it showed.** Python's asyncio closes by sending `close_notify`, which we call the *goodbye*, and sends its FIN only when the server has answered. `redis.asyncio` does so at every timeout.
+In `tls_close_is_not_seen`, timed-out writes undid 10 of 10 confirmed ones after a stall of a proxy or a cut link, 5 to 10 at a node, and 2 of 2 behind a slow script with no fault. In `tls_closed_worker_takes_job`, closed workers took 20 of 20 jobs. Now none does, in one run of each variant.
+
+**The cause.** All that a door knew of a close came from the kernel, which takes a goodbye for data. A poll, a look and an acknowledged reply all counted as signs of life while the goodbye lay unread, and at a proxy even after it was read.
+
+**The fix.** Under TLS, only a client's data and an empty socket show that it is there.
+
+- A look that finds unread input shows nothing, so a late write waits until that is read. A node's poll counts only up to the oldest input that it has yet to read.
+- Acknowledgements show nothing, since such a client goes on acknowledging.
+- A read that comes to the goodbye reports a close, before its requests run.
+- Linux gives unread data the date of a FIN that follows it. So the time for which the kernel has seen the client stay is taken off that date.
+- A write has no grace. Its door may read a later write before the goodbye, and so cannot keep their order.
+
+**What we considered, and did not build.** The framing of unread records could show a goodbye without decrypting it. But in TLS 1.3 it looks like any record of two bytes, and a library may send the `\r\n` after a large value in one.
+Shutting down the socket's reading side would make the kernel report a goodbye once that is read, and does nothing for the time before.
+
+**The cost.** A TLS client that only ends its input counts as closed, so its contested writes get `-LATE`. An unread write gives way to a later change of its key within 20 ms too.
+A loader whose socket is full shows itself only by being read ahead, as under gVisor. On hot keys, more writes are repeated. We have not measured these.
+
+**What remains, by reading.** The kernel counts a stay in ticks, so a goodbye, an overwrite and a FIN within one tick of a stall are in no known order.
+A direct client's `FLUSHALL` that has begun spares newer keys only from when the node has read the goodbye, which can be a few turns later among over 256 busy connections.
+
+**The tests** are the proxy's `goodbyes`, the runtime's `no_poll_vouches_for_a_client_whose_goodbye_is_unread_and_its_read_tells_of_the_close`, and `under_tls_only_input_and_an_empty_socket_show_that_a_client_is_there`.
+The simulator and the models have no TLS.
