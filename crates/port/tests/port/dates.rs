@@ -697,7 +697,7 @@ fn a_link_that_was_reset_before_its_first_request_runs_no_other() {
         rig.wait_ms(100);
         rig.show(1, scatterback_protocol::door::Socket::Reset);
         rig.send(1, &format!("{greeting};SET k 1"));
-        rig.wait_ms(100);
-        assert_eq!(rig.ask("EXISTS k"), expected, "{}", rig.read(1));
+        rig.save();
+        assert_eq!(rig.ask("EXISTS k"), expected);
     }
 }
