@@ -129,10 +129,8 @@ pub struct Visitor {
     /// Since its last sign of life, a read may have let in what was held back.
     has_made_room: bool,
     last: Dates,
-    /// All that has been read had arrived by then.
-    came_by: Option<Time>,
-    /// See [`Self::note_stay`].
-    stay: Duration,
+    /// All that has been read had arrived by then. It is [`Time::NEVER`] once a [stay](Self::note_stay) shows a wait.
+    came_by: Time,
     /// When the last reply left.
     replied_at: Time,
     /// A probe has been acknowledged.
@@ -220,7 +218,7 @@ impl Visitor {
             false => self.last.seen.max(arrived),
         };
         self.has_made_room = self.may_hide_close(arrived);
-        self.came_by = Some(arrived);
+        self.came_by = self.came_by.max(arrived);
         let date = (self.last.date).max(if self.has_hung_up() { seen } else { arrived });
         (self.empty_at, self.read_at) = (empty_at, read.ended);
         self.is_tls_drained = self.is_tls_drained.and(Some(read.is_drained));
@@ -401,7 +399,9 @@ impl Visitor {
 
     /// It has hung up, and the kernel has seen it stay so long after its last byte. A paused door cannot see that.
     pub fn note_stay(&mut self, stay: Duration) {
-        self.stay = stay;
+        if stay >= SHOWS_A_WAIT {
+            self.came_by = Time::NEVER;
+        }
     }
 
     /// Whether it is proven to have waited for a reply, and has then closed (rule: overload-drops-the-given-up).
@@ -411,8 +411,12 @@ impl Visitor {
             true => self.seen_at,
             false => self.open_at.max(self.seen_at),
         };
-        let seen_waiting = self.came_by.is_some_and(|it| there_at >= it + SHOWS_A_WAIT);
-        self.may_have_closed() && (seen_waiting || self.stay >= SHOWS_A_WAIT)
+        let has_waited = match self.came_by {
+            Time(0) => false,
+            Time::NEVER => true,
+            came_by => there_at >= came_by + SHOWS_A_WAIT,
+        };
+        self.may_have_closed() && has_waited
     }
 
     /// Whether a close from before this time could have been stuck until then.
