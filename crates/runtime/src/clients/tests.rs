@@ -525,7 +525,7 @@ fn no_poll_vouches_for_a_client_whose_goodbye_is_unread_and_its_read_tells_of_th
     caller.set_nonblocking(true).unwrap();
     rig.turn_until(|rig| {
         drop(session.complete_io(&mut caller));
-        rig.clients.strangers.len() == 0
+        rig.clients.strangers.is_empty()
     });
     session.writer().write_all(b"SET").unwrap();
     session.send_close_notify();
