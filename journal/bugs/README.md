@@ -95,6 +95,10 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 ## Fixed
 
 - [flush-repeats-as-never-late](flush-repeats-as-never-late.md): An abandoned `FLUSHALL` was repeated as never late
+- [era-from-a-slow-answer](era-from-a-slow-answer.md): One slow answer began an era tens of milliseconds ahead
+- [first-era-from-a-few](first-era-from-a-few.md): A new cluster took its date from one wrong clock
+- [leap-after-the-jurors](leap-after-the-jurors.md): A master's leap after its jurors' answer ended a lifetime early
+- [minority-sets-the-pace](minority-sets-the-pace.md): A minority of fast clocks took the date ahead while right machines were down
 - [given-up-three-ways](given-up-three-ways.md): Clients that had hardly waited were taken to have given up
 - [goodbye-is-not-seen](goodbye-is-not-seen.md): Under TLS, a close by `close_notify` was not seen
 - [hasty-change-of-functions](hasty-change-of-functions.md): A change of functions whose client had closed at once undid a confirmed one
@@ -111,6 +115,8 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [mass-close](mass-close.md): A crowd that closed together got its node declared dead
 - [message-copied-for-each](message-copied-for-each.md): One message took a proxy to 28 times its limit on memory
 - [reset-drops-first-write](reset-drops-first-write.md): An unread write was dropped if its new connection ended in a reset
+- [probation-starts-again](probation-starts-again.md): The day before the feature level rises began again with each coordinator
+- [stall-leaps-the-time](stall-leaps-the-time.md): A coordinator's stall set the cluster's time ahead by seconds
 - [stale-offset-leads](stale-offset-leads.md): A door's dates ran ahead with its crystal
 - [step-reverses-closes](step-reverses-closes.md): A step of the wall clock reversed two closes
 - [stranger-holds-writes](stranger-holds-writes.md): Wrong logins slowed every write at a proxy
@@ -262,6 +268,10 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [old-member-votes-at-once](old-member-votes-at-once.md): A member with an old disk could vote before coordinators had begun to doubt the store
 - [old-node-cannot-settle](old-node-cannot-settle.md): During an upgrade, a write that was sent again got `-INDOUBT` in place of its error
 - [old-snapshot-is-torn](old-snapshot-is-torn.md): Release 0.3.0 took torn snapshots of a cluster at level 7
+- [keys-in-doubt](keys-in-doubt.md): The keys of a trade whose verdict was lost expired, were counted and listed, and could be released
+- [ended-scars-forget](ended-scars-forget.md): After `torn`, a lost verdict passed for an abort, and a lost receipt for a request that had not run
+- [snapshot-before-the-doubt](snapshot-before-the-doubt.md): A snapshot just after `accept-loss` could take a confirmed trade for aborted
+- [advice-after-a-loss](advice-after-a-loss.md): `restore` and `accept-loss` said the wrong thing about a loss
 - [once-after-a-loss](once-after-a-loss.md): After `accept-loss`, a request within `ONCE` could run twice, and a deleted key could return
 - [once-answered-without-receipt](once-answered-without-receipt.md): The proxy answered a client's `ONCE` without its receipt
 - [once-stray-given-up](once-stray-given-up.md): The proxy gave up a client's `ONCE` after one broken link
@@ -376,6 +386,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [syncs-starve-copies](syncs-starve-copies.md): With `--durability memory`, the syncs of heads starved the cleaner, and writes waited for seconds
 - [third-link-loses-messages](third-link-loses-messages.md): A cut link to a third node lost a channel's messages
 - [three-silent-nodes](three-silent-nodes.md): A login at the proxy took seconds if three nodes of its map were silent
+- [time-without-microseconds](time-without-microseconds.md): `TIME` showed whole milliseconds, so a rate limiter admitted ten times its limit
 - [timed-script-half-applied](timed-script-half-applied.md): A script that read the time kept its debit and failed its credit
 - [timeout-used-up](timeout-used-up.md): A command that was pipelined behind a long blocking pop got no retries
 - [tls-evicted-client-crash](tls-evicted-client-crash.md): A read-only client over TLS could make a node abort

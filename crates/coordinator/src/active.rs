@@ -57,6 +57,7 @@ impl Active {
         let what = "Became the active coordinator";
         event_log.note(what, Severity::Routine, &turn.config.name, turn.wall_ms);
         event_log.observe(store.committed(), store.current_write(), turn.wall_ms);
+        let probation = feature_level::Probation::new(store.committed(), turn);
         let mut active = Active {
             store,
             is_store_slow: false,
@@ -75,7 +76,7 @@ impl Active {
             standbys: Standbys::default(),
             functions: Registrar::default(),
             timekeeper: Timekeeper::default(),
-            probation: feature_level::Probation::new(turn.now),
+            probation,
         };
         active.committed(turn);
         active
@@ -145,7 +146,7 @@ impl Active {
                 if let Some((log, health)) = incarnation
                     && let Some(clocks) = health.clocks
                 {
-                    self.timekeeper.heard_node((node, log), clocks, turn.now);
+                    self.timekeeper.heard_node((node, log), clocks, turn);
                 }
                 let was_walked = self.detector.reports_walks(node);
                 self.detector.ponged(node, incarnation, figures, turn);
@@ -230,7 +231,7 @@ impl Active {
             }
             ToCoordinator::Watching(build, _, _, consent, clocks) => {
                 if let Some(clocks) = clocks {
-                    self.timekeeper.heard_standby(*clocks, turn.now);
+                    self.timekeeper.heard_standby(*clocks, turn);
                 }
                 self.probation.hear_standby(consent, turn);
                 self.answer_standby(from, build, turn)
@@ -527,6 +528,7 @@ impl Active {
                 counter: state.counter,
                 heard_ms: None,
                 postmark: None,
+                clock: Some(turn.clock()),
             };
             turn.out.send(standby, leading);
         }

@@ -90,10 +90,20 @@ listed_enum! {
         FirstClockDecides,
         /// After a restart of all nodes, the wall clocks say how long it took (rule: time-is-carried).
         ForgetAnchors,
+        /// The coordinator takes a report of a clock for one that has just been sent (rule: time-is-carried).
+        ReportsTakeNoTime,
+        /// It begins an era on the first reports, however slow they were (rule: time-is-carried).
+        FoundOnSlowReports,
+        /// A node takes the middle of slow answers for the time (rule: clocks-are-outvoted).
+        MiddleOfSlowAnswers,
+        /// A lifetime counts from the least that the time can be (rule: clocks-are-outvoted).
+        LifetimeFromLowerBound,
         /// The calendar follows most wall clocks when they step ahead (rule: only-dates-follow-wall-clocks).
         CalendarStepsAhead,
         /// A write gets its deadline before it is confirmed (rule: clocks-are-outvoted).
         DeadlineUnconfirmed,
+        /// A request finds a key expired by a time that the jurors have not confirmed (rule: clocks-are-outvoted).
+        ExpiryUnconfirmed,
         /// The time follows most wall clocks when they step ahead (rule: steps-need-a-word).
         FollowAnyStep,
         /// It does so once all nodes have restarted (rule: steps-need-a-word).
@@ -578,6 +588,12 @@ listed_enum! {
         LostVerdictIsAbort,
         /// A request whose receipt may be lost runs again (rule: scars-refuse-what-is-lost).
         LostReceiptIsAbsent,
+        /// The keys of a trade whose verdict is lost are only withheld (rule: scars-refuse-what-is-lost).
+        LostVerdictLeavesNoScar,
+        /// A trade without a verdict counts as aborted once its home's scars have ended (rule: scars-refuse-what-is-lost).
+        EndedScarSparesVerdicts,
+        /// A request from a fast clock runs again once its slot's scars have ended (rule: scars-refuse-what-is-lost).
+        EndedScarSparesReceipts,
         /// A snapshot has the older values of refused keys (rule: scars-refuse-what-is-lost).
         SnapshotIgnoresScars,
         /// A value that is made from one with ties has none (rule: no-torn-transactions).
