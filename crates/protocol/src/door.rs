@@ -129,7 +129,8 @@ pub struct Visitor {
     /// Since its last sign of life, a read may have let in what was held back.
     has_made_room: bool,
     last: Dates,
-    /// All that has been read had arrived by then. It is [`Time::NEVER`] once a [stay](Self::note_stay) shows a wait.
+    /// All that has been read had arrived by then. It is zero before the first read, and [`Time::NEVER`] once a
+    /// [stay](Self::note_stay) has shown a wait.
     came_by: Time,
     /// When the last reply left.
     replied_at: Time,
@@ -218,7 +219,7 @@ impl Visitor {
             false => self.last.seen.max(arrived),
         };
         self.has_made_room = self.may_hide_close(arrived);
-        self.came_by = self.came_by.max(arrived);
+        self.came_by = self.came_by.max(arrived).max(Time(1));
         let date = (self.last.date).max(if self.has_hung_up() { seen } else { arrived });
         (self.empty_at, self.read_at) = (empty_at, read.ended);
         self.is_tls_drained = self.is_tls_drained.and(Some(read.is_drained));
