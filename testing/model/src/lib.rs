@@ -14,6 +14,7 @@
 //! whose writes take several records. [`instants`] shows that a snapshot is of one instant, and [`scars`] that
 //! an accepted loss changes no answer, and [`will`] that nothing which a standing heir has loaded does.
 //! [`verdicts`] follows a trade through such a loss. [`switches`] is about moving in from a live Redis.
+//! [`unlisted`] shows that a dead master's unfinished copies may be freed.
 
 pub mod clocks;
 pub mod commits;
@@ -31,6 +32,7 @@ pub mod scars;
 pub mod steady;
 pub mod switches;
 pub mod trades;
+pub mod unlisted;
 pub mod verdicts;
 pub mod waiters;
 pub mod will;
