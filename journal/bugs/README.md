@@ -96,12 +96,15 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 
 ## Fixed
 
+- [flush-repeats-as-never-late](flush-repeats-as-never-late.md): An abandoned `FLUSHALL` was repeated as never late
 - [writes-wait-for-replayed-garbage](writes-wait-for-replayed-garbage.md): A nearly full heir's writes waited for its copies
 - [era-from-a-slow-answer](era-from-a-slow-answer.md): One slow answer began an era tens of milliseconds ahead
 - [first-era-from-a-few](first-era-from-a-few.md): A new cluster took its date from one wrong clock
 - [leap-after-the-jurors](leap-after-the-jurors.md): A master's leap after its jurors' answer ended a lifetime early
 - [minority-sets-the-pace](minority-sets-the-pace.md): A minority of fast clocks took the date ahead while right machines were down
 - [given-up-three-ways](given-up-three-ways.md): Clients that had hardly waited were taken to have given up
+- [goodbye-is-not-seen](goodbye-is-not-seen.md): Under TLS, a close by `close_notify` was not seen
+- [hasty-change-of-functions](hasty-change-of-functions.md): A change of functions whose client had closed at once undid a confirmed one
 - [hidden-pause-keeps-client](hidden-pause-keeps-client.md): A hidden pause kept a client present that had left
 - [convoy-word](convoy-word.md): A script ran six times if its own error began with `CONVOY`
 - [comma-in-a-time](comma-in-a-time.md): `60,000ms` was read as 60 ms
@@ -114,6 +117,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [many-counts](many-counts.md): Counting the subscribers of many channels killed nodes, or never ended
 - [mass-close](mass-close.md): A crowd that closed together got its node declared dead
 - [message-copied-for-each](message-copied-for-each.md): One message took a proxy to 28 times its limit on memory
+- [reset-drops-first-write](reset-drops-first-write.md): An unread write was dropped if its new connection ended in a reset
 - [probation-starts-again](probation-starts-again.md): The day before the feature level rises began again with each coordinator
 - [stall-leaps-the-time](stall-leaps-the-time.md): A coordinator's stall set the cluster's time ahead by seconds
 - [stale-offset-leads](stale-offset-leads.md): A door's dates ran ahead with its crystal
