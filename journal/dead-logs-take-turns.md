@@ -68,9 +68,9 @@ These are single runs of real processes, with a development build on four cores 
 | `apart/writes_wait_for_replayed_garbage` | waits of 6 to 8 s | under 0.1 s |
 | 24 crashes with lulls | 22 dead logs stay, at 94% | at most 75%, and all are freed 17 s after the last |
 | five restarts of everything on disks that are 64% full | not run, since it refuses writes at 50% | at most 79%, and all 40 logs are freed in 13 s |
-| a log of 190 MB is gone after, with the delay of 15 s | 42 to 48 s | 20.6 s, while the median write goes from 5.9 to 8.5 ms |
+| a log of 190 MB is gone after, with the delay of 15 s | 42 to 48 s | 20.6 and 18.9 s, while the median write goes from 5.9 to 8.5 ms, and from 4.2 to 6.2 |
 
-The aim for the last row was 20 s. The copies took 4.1 s and the deletions 1.5, and a quiet machine has not been tried. A cluster of 88878fe3 also rolled under load, with crashes among the mixed builds, and every key was right.
+The aim for the last row was 20 s. The run that missed it had twice as much other load beside it, and a quiet machine has not been tried. A cluster of 88878fe3 also rolled under load, with crashes among the mixed builds, and every key was right.
 1,000 ordinary seeds, 1,000 quiet ones and 300 wide quiet ones passed. The manual's rule for disks has not been tried again on separate machines.
 
 ## The cost
