@@ -6,6 +6,7 @@
 use scatterback_format::replica::{Header, Key};
 use scatterback_probes::Mutant;
 use scatterback_protocol::segment::{Custody, Replica, ReplicaState, SegmentInfo};
+use scatterback_protocol::stamp::LastWord;
 use scatterback_protocol::{COPIES, LogId, SegmentId, Time};
 use std::collections::BTreeMap;
 use std::ops::{Bound, Range, RangeInclusive};
@@ -31,6 +32,8 @@ pub struct Stored {
     wanted_at: u64,
     /// No lease that rests on this replica lasts longer.
     lease_until: Time,
+    /// What its master's clock last showed at the earliest, and when that came.
+    last_word: Option<(Time, Time)>,
     /// If this process opened it as a head and has since found it damaged: what it had confirmed.
     confirmed: Option<SegmentInfo>,
     /// This process began it as a head. If it is damaged, that was before any of it was confirmed.
@@ -106,6 +109,7 @@ impl Catalog {
             is_verified: true,
             wanted_at: self.stamp,
             lease_until: Time(0),
+            last_word: None,
             confirmed: None,
             was_never_held,
         };
@@ -121,6 +125,7 @@ impl Catalog {
             is_verified: false,
             wanted_at: 0,
             lease_until: now,
+            last_word: None,
             confirmed: None,
             was_never_held: false,
         };
@@ -175,6 +180,21 @@ impl Catalog {
         if let Some(stored) = self.files.get_mut(&key) {
             stored.file_bytes = stored.file_bytes.max(file_bytes);
         }
+    }
+
+    pub fn note_word(&mut self, key: Key, earliest: Time, now: Time) {
+        self.listed(key).last_word = Some((earliest, now));
+    }
+
+    pub fn last_word(&self, log: LogId, now: Time) -> Option<LastWord> {
+        LastWord::best(self.of_log(log).filter_map(|(key, it)| {
+            let ((earliest, at), segment) = (it.last_word?, key.segment);
+            Some(LastWord {
+                segment,
+                earliest,
+                ago: now - at,
+            })
+        }))
     }
 
     /// Records the end of the last lease that rests on a head (rule: wait-out-the-lease).

@@ -345,6 +345,7 @@ mod tests {
             counter: None,
             respite_ms: None,
             is_beat: None,
+            earliest: None,
         }
     }
 

@@ -172,6 +172,9 @@ impl Heads {
             cx.disk.heard = cx.identity.get().counter;
             watched.awaits_counter = true;
         }
+        if let Some(earliest) = append.earliest {
+            cx.catalog.note_word(key, Time(earliest), cx.now);
+        }
         let respite = Duration::from_millis(append.respite_ms.unwrap_or(0).into());
         watched.report =
             Retry::at(cx.now + self.timing.silence() + respite.min(self.timing.heartbeat()));

@@ -118,6 +118,7 @@ pub fn take(
         stamp,
         sealed: seals.is_sealed(log).then_some(lease_until - now),
         since_lease: now - lease_until,
+        last_word: catalog.last_word(log, now),
         replicas,
         directories,
         seats: seats.of_log(log),

@@ -14,7 +14,7 @@ mod panel;
 
 use crystal::Crystal;
 use jurors::{Jurors, Step};
-use lag::Lag;
+use lag::{Error, Lag};
 use panel::Panel;
 use scatterback_log::dates;
 use scatterback_master::Master;
@@ -56,6 +56,7 @@ pub struct SteadyTime {
     panel: Panel,
     jurors: Jurors,
     lag: Lag,
+    error: Error,
     /// In millionths, and until when.
     pace: (i64, Time),
     paced_at: Time,
@@ -95,6 +96,7 @@ impl SteadyTime {
             panel: Panel::new(timing),
             jurors: Jurors::default(),
             lag: Lag::default(),
+            error: Error::default(),
             pace: (0, Time(0)),
             paced_at: Time(0),
             nudged_at: Time(0),
@@ -208,6 +210,9 @@ impl SteadyTime {
         if let Some(times) = sure.and_then(|clock| self.lag.settle((self.era.number, clock), now)) {
             dates::note_lag(master.log(), times);
         }
+        let (clock, log) = (self.clock.map(|it| (self.era.number, it)), master.log());
+        let error = self.error.note(clock, log.last_seq(), now);
+        dates::set_error(log, self.clock, error, now);
         master.suspect_lag(self.clock.is_some() && self.lag.is_suspected(certainty));
     }
 

@@ -359,6 +359,9 @@ pub enum ToMaster {
         /// It has saved no write that it ran in the last so much time (rule: no-late-writes).
         #[cbor(n(9), default)]
         silence: Duration,
+        /// It shows how far its dates may lag.
+        #[n(11)]
+        last_word: Option<crate::stamp::LastWord>,
     },
     /// A dead log's end cannot be found yet, for this reason.
     #[n(9)]
@@ -590,6 +593,10 @@ pub struct Append {
     /// It only shows that the master is there, and is not answered.
     #[n(7)]
     pub is_beat: Option<bool>,
+    /// From feature level 12 on, the earliest steady time by the master's clock, less the most that this has lately
+    /// been found to lag (rule: no-late-writes).
+    #[n(8)]
+    pub earliest: Option<u64>,
 }
 
 /// Tells a backup to hold a segment, and where to fetch it unless it has it.

@@ -219,6 +219,8 @@ pub struct Inventory {
     /// It is a *short* one, as a seal has allowed, and lists nothing below this segment.
     #[n(16)]
     pub lowest: Option<SegmentId>,
+    #[n(17)]
+    pub last_word: Option<crate::stamp::LastWord>,
 }
 
 /// One of a backup's files. It may have several of one segment.

@@ -223,6 +223,9 @@ pub struct MigrationChunk {
     /// As in [`crate::segment::Digest`].
     #[n(7)]
     pub date_watermark: Option<crate::stamp::Watermark>,
+    /// As in [`crate::message::Append`].
+    #[n(8)]
+    pub earliest: Option<u64>,
 }
 
 /// What a new owner tells the coordinator about one dead source, again and again.

@@ -10,7 +10,7 @@
 //! [`leases`] shows in the same way that no read is stale although a master's clock stands still.
 //! [`jury`] adds a head's spares to both, and has leases of two lengths. In [`witnesses`], the reader asks the jurors itself.
 //!
-//! [`late`] does the same for the writes of clients that have closed, [`convoys`] for trades that go together, and [`commits`] for a request
+//! [`late`] does the same for the writes of clients that have closed, [`margin`] for those where clocks differ, [`convoys`] for trades that go together, and [`commits`] for a request
 //! whose writes take several records. [`instants`] shows that a snapshot is of one instant, and [`scars`] that
 //! an accepted loss changes no answer, and [`will`] that nothing which a standing heir has loaded does.
 
@@ -23,6 +23,7 @@ pub mod instants;
 pub mod jury;
 pub mod late;
 pub mod leases;
+pub mod margin;
 pub mod messages;
 pub mod quorum;
 pub mod recording;

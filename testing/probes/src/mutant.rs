@@ -636,6 +636,10 @@ listed_enum! {
         ForgottenFieldsRun,
         /// A member that a pop has taken counts only as counted up (rule: no-late-writes).
         TakenOnlyCounts,
+        /// A master judges stamps by its best guess at the time, and not by the latest (rule: no-late-writes).
+        NoMargin,
+        /// A new owner makes no allowance for the earlier one's clock (rule: no-late-writes).
+        HeirTrustsDates,
         /// Any change of a key makes any write late (rule: no-late-writes).
         OneDateForAll,
         /// A write is late if the master has forgotten the writes since its stamp (rule: no-late-writes).

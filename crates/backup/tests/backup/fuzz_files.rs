@@ -431,6 +431,7 @@ impl Truth {
                 counter: None,
                 respite_ms: None,
                 is_beat: None,
+                earliest: None,
                 log,
                 segment,
                 ticket: 2,

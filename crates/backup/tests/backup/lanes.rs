@@ -111,6 +111,7 @@ fn bytes_held<const MASTERS: usize>(append_bytes: [usize; MASTERS]) -> [u32; MAS
                     counter: None,
                     respite_ms: None,
                     is_beat: None,
+                    earliest: None,
                 }));
             }
         }

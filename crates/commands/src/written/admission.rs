@@ -26,7 +26,9 @@ pub fn adopt(request: &mut Request, stamp: Stamp) -> Outcome {
             "NOPERM only a user who may write can date a request",
         ));
     }
-    let stamp = (request.shared.written.clocks).adopt(stamp, request.clock.now);
+    let now = request.clock.now;
+    let arrived = request.session.front.began.unwrap_or(now);
+    let stamp = (request.shared.written.clocks).adopt(stamp, arrived, now);
     (request.standing.stamp, request.standing.is_forwarded) = (stamp, true);
     Ok(())
 }
@@ -66,7 +68,12 @@ pub fn judge(request: &mut Request, timed: &Timed, slot: Slot) -> Outcome {
     {
         return Err(Stop::Held(slot, Cause::Unconfirmed));
     }
-    let verdict = written.judge(timed, (slot, now), request.host);
+    let verdict = match written.refused_at(&timed.stamp) {
+        Some(since) if since > timed.since => {
+            written.judge(&Timed { since, ..*timed }, (slot, now), request.host)
+        }
+        _ => written.judge(timed, (slot, now), request.host),
+    };
     request.tally.work += written.take_work();
     match verdict {
         Verdict::InTime => return Ok(()),

@@ -1,12 +1,17 @@
 //! Puts stamps on this node's own clock, by which it remembers writes, and on the cluster's, which entries go by.
+//!
+//! Every door dates by the earliest that the cluster's time can be, and a master judges by the latest. So where the
+//! clocks leave the order of two writes open, the one that has run counts as the later.
 
 use super::ring::Deed;
 use crate::host::Host;
 use scatterback_log::DATES_KEPT;
 use scatterback_probes::Mutant;
 use scatterback_protocol::stamp::{CLOCK_ERROR, Date, GRACE, Stamp, Undated, door_of};
-use scatterback_protocol::time::earlier;
+use scatterback_protocol::steady::Bounds;
+use scatterback_protocol::time::{drift, earlier};
 use scatterback_protocol::{FeatureLevel, SteadyClock, Time};
+use std::time::Duration;
 
 /// Whatever a door claims, a reading of the clock still fits a reply.
 const LOST_NS_MAX: u64 = 1 << 60;
@@ -39,10 +44,14 @@ pub struct Timed {
     pub arrived: Time,
     /// Adding this to one of the stamp's times gives the cluster's. None if entries get no dates.
     pub to_steady: Option<i64>,
-    /// The same for this node's own times.
+    /// The same for this node's own times, at the most.
     pub offset: i64,
     /// So much of that is only a precaution, which makes this write older and must not make it count as later.
     pub padding: i64,
+    /// So much of the padding is what the nodes' agreement leaves open. A write may have come that much later.
+    pub margin: i64,
+    /// By how much the dates that this node has made since its last round may be too early.
+    pub error: Duration,
     pub has_lags: bool,
     /// This node knows the time only from stamps, so this one may be older than it seems.
     pub is_unplaced: bool,
@@ -71,6 +80,8 @@ impl Timed {
             to_steady: None,
             offset: 0,
             padding: 0,
+            margin: 0,
+            error: Duration::ZERO,
             has_lags: false,
             is_unplaced: false,
             is_before_clock: false,
@@ -168,8 +179,9 @@ impl Timed {
             writer,
             at,
             date,
-            steady: (self.to_steady.filter(|_| stamp.undated.is_none()))
-                .map_or(Time(0), |by| self.steadily_counts_from(by)),
+            steady: (self.to_steady.filter(|_| stamp.undated.is_none())).map_or(Time(0), |by| {
+                shifted(self.steadily_counts_from(by), self.margin)
+            }),
             is_vague,
             trade: 0,
         }
@@ -213,31 +225,51 @@ impl Clocks {
         }
     }
 
+    /// The best guess.
     #[inline]
     fn offset(&self, now: Time) -> i64 {
-        self.offset_if_shown(self.shown.0, now)
-    }
-
-    #[inline]
-    fn proven_offset(&self, now: Time) -> i64 {
-        self.offset_if_shown(self.shown.0.saturating_sub(self.padding), now)
-    }
-
-    #[inline]
-    fn offset_if_shown(&self, shown: i64, now: Time) -> i64 {
         match self.steady {
-            Some(it) if self.shown.1 <= now => it.offset(),
-            Some(it) => it.offset().max(shown),
-            None => shown,
+            Some(it) => self.at_least_shown(it.offset(), 0, now),
+            None => self.shown.0,
+        }
+    }
+
+    #[inline]
+    fn at_least_shown(&self, offset: i64, less: i64, now: Time) -> i64 {
+        match self.shown.1 <= now && self.steady.is_some() {
+            true => offset,
+            false => offset.max(self.shown.0.saturating_sub(less)),
+        }
+    }
+
+    /// A stamp that is on this node's clock, with the bounds of the cluster's.
+    #[inline]
+    fn bounded(&self, stamp: Stamp, now: Time) -> Timed {
+        let bounds = match self.steady {
+            Some(it) if Mutant::NoMargin.is_on() => Bounds::point(it.offset()),
+            Some(it) => it.bounds(now),
+            None => Bounds::point(self.shown.0.saturating_sub(self.padding)),
+        };
+        let offset = self.at_least_shown(bounds.greatest, 0, now);
+        let least = self.at_least_shown(bounds.least, self.padding, now);
+        Timed {
+            offset,
+            padding: offset.saturating_sub(least),
+            margin: bounds.greatest.saturating_sub(least).max(0),
+            error: Duration::from_nanos(offset.abs_diff(bounds.least)),
+            has_lags: self.has_lags,
+            ..Timed::local(stamp)
         }
     }
 
     /// Takes another door's stamp. One that was sent in the future shows a pause, in which earlier stamps have
     /// grown old. An undated one is put on this node's own clock.
     #[inline]
-    pub fn adopt(&mut self, mut stamp: Stamp, now: Time) -> Stamp {
+    pub fn adopt(&mut self, mut stamp: Stamp, arrived: Time, now: Time) -> Stamp {
         if stamp.undated.is_none() {
-            self.note_sending(stamp.sent, now);
+            // It shows as much after it has waited here.
+            let waited = now - arrived;
+            self.note_sending(stamp.sent + (waited - drift(waited)), now);
             return stamp;
         }
         let ahead_ns = stamp.sent.0.saturating_sub(now.0);
@@ -279,7 +311,8 @@ impl Clocks {
     /// For a stamp that is adopted. Adding `to_steady` to its times gives the cluster's, unless it is undated.
     #[inline]
     pub fn time(&self, mut stamp: Stamp, to_steady: i64, arrived: Time, now: Time) -> Timed {
-        let offset = self.offset(now);
+        let bounded = self.bounded(stamp, now);
+        let offset = bounded.offset;
         // A repeat may name a time of this node's from before the clock went back.
         if stamp.seen > stamp.sent && stamp.seen != Time::NEVER && stamp.undated.is_none() {
             let arrival = shifted(arrived, offset.saturating_sub(to_steady));
@@ -297,12 +330,10 @@ impl Clocks {
             is_before_clock: (stamp.date.min(stamp.seen).0.checked_add_signed(by)).is_none()
                 && by < 0
                 || stamp.undated.is_some() && stamp.seen == Time(0),
-            offset,
-            padding: offset - self.proven_offset(now),
-            has_lags: self.has_lags,
+            stamp,
             // A repeat may name this node's own guess of the time, and would be late for ever.
             is_unplaced: self.is_borrowed && stamp.undated.is_none() && !stamp.is_repeat,
-            ..Timed::local(stamp)
+            ..bounded
         }
     }
 
@@ -310,16 +341,13 @@ impl Clocks {
     #[inline]
     pub fn time_own(&self, stamp: Stamp, last_date: &mut Time, now: Time) -> Timed {
         let to_steady = self.steady.map(|clock| {
-            *last_date = Time(clock.at(stamp.date).0).max(*last_date);
+            *last_date = shifted(stamp.date, clock.bounds(stamp.date).least).max(*last_date);
             last_date.0.wrapping_sub(stamp.date.0) as i64
         });
         Timed {
             arrived: now,
             to_steady,
-            offset: self.offset(now),
-            padding: self.offset(now) - self.proven_offset(now),
-            has_lags: self.has_lags,
-            ..Timed::local(stamp)
+            ..self.bounded(stamp, now)
         }
     }
 }

@@ -257,13 +257,15 @@ pub fn squeeze(writes: &mut [Write], slot: Slot, log: &mut Log) -> bool {
 }
 
 /// Judges a request by the dates of its keys and of their traces. `is_touchy` says that any change counts.
-/// `unknown_change` may give the last change of a key that the ring has not judged already.
+/// `unknown_change` may give the last change of a key that the ring has not judged already. `shares_clock` says
+/// that a direct write of that key has had its date from the same clock as this request.
 #[cold]
 pub(super) fn judge(
     named: &Named,
     is_touchy: impl Fn(&Name) -> bool,
     unknown_change: impl Fn(&Name) -> Option<Date>,
-    (slot, seen, writer): (Slot, Time, u64),
+    shares_clock: impl Fn(&Name) -> bool,
+    (slot, seen, timed): (Slot, Time, &Timed),
     host: &mut dyn Host,
 ) -> Verdict {
     Mark::JudgedByDates.hit();
@@ -277,8 +279,15 @@ pub(super) fn judge(
     let (log, mut unsettled) = (&*host.log(), Vec::new());
     let horizon = dates::time(log).max(seen) + DATES_KEPT;
     let watermark = dates::watermark(log);
-    let is_rival = |it: Date| watermark.may_follow(it, seen, writer) && it.time() <= horizon;
+    let (writer, own_error) = (timed.stamp.writer, dates::error(log).max(timed.error));
     for name in named.counted() {
+        let is_within_margin = |it: Date| {
+            let margin = watermark.margin.of(it.time()).saturating_add(own_error);
+            it.may_follow_within(margin, seen, writer) && !(it.is_direct() && shares_clock(name))
+        };
+        let is_rival = |it: Date| {
+            (watermark.may_follow(it, seen, writer) || is_within_margin(it)) && it.time() <= horizon
+        };
         let key = named.key(name);
         let [changes, deletions] = [false, true].map(|it| trace_key(slot, key, it));
         let sources = [key, &deletions, &changes];

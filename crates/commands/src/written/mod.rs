@@ -73,6 +73,8 @@ pub struct Written {
 
 struct Keeper {
     writer: u64,
+    /// The time that its refusal has named, on the clock of its stamps.
+    named: Time,
     during: Range<Time>,
 }
 
@@ -203,7 +205,11 @@ impl Written {
                     |name| {
                         (self.inherited.get(name.hash, rings_since)).filter(|_| !is_touchy(name))
                     },
-                    (slot, seen, timed.stamp.writer),
+                    |name| {
+                        let is_direct = door_of(timed.stamp.writer) == 0;
+                        is_direct && inherited_until <= timed.since || self.has_written(name, timed)
+                    },
+                    (slot, seen, timed),
                     host,
                 )
             }
@@ -212,6 +218,15 @@ impl Written {
             }
             None => Verdict::InTime,
         }
+    }
+
+    /// Whether the stamp's own client has written this key here since, so that the last direct date may be its own.
+    fn has_written(&self, name: &Name, timed: &Timed) -> bool {
+        let mut all = [0, REPLACED, ANY_FIELD].into_iter();
+        all.any(|mark| {
+            let last = self.keys.since(name.hash | mark, timed.since).next();
+            last.is_some_and(|it| it.0.writer == timed.stamp.writer)
+        })
     }
 
     #[cold]
@@ -403,8 +418,25 @@ impl Written {
         let end = now + GRACE + ((stamp.sent - stamp.date) / 8).min(GRACE * 50);
         for key in self.named.hashes().take(KEPT_MAX) {
             let (writer, during) = (stamp.writer, now..end);
-            (self.kept.entry(key).or_default()).push_back(Keeper { writer, during });
+            let named = self.clocks.reading_for(stamp, now);
+            (self.kept.entry(key).or_default()).push_back(Keeper {
+                writer,
+                named,
+                during,
+            });
         }
+    }
+
+    /// When this master last refused the running request, if that is kept for and answers the refusal. Its client
+    /// was there afterwards, which rests on no clock and so needs no margin.
+    #[inline]
+    pub fn refused_at(&self, stamp: &Stamp) -> Option<Time> {
+        let is_answer = stamp.is_repeat && stamp.undated.is_none() && door_of(stamp.writer) != 0;
+        let keepers = self
+            .kept
+            .get(&self.named.hashes().next().filter(|_| is_answer)?)?;
+        let own = keepers.iter().find(|it| it.writer == stamp.writer)?;
+        (own.named <= stamp.seen).then_some(own.during.start)
     }
 
     /// Whether the running request must wait for another's repeat. It had been `sent_by` that time.

@@ -79,6 +79,10 @@ impl Deed {
         match stamp.undated {
             _ if self.writer == stamp.writer => false,
             None if is_same_door && self.date != Time::NEVER => self.date > stamp.seen,
+            // A tie goes to the write that has run. But a repeat may name the very time of its refusal.
+            None if self.at == since && stamp.seen <= stamp.date && !timed.is_before_clock => true,
+            // This node's own clock dates both.
+            None if door_of(stamp.writer) == 0 => self.at > since,
             None => self.at > since || self.steady > timed.steady(since),
             Some(Undated::Open) => self.at >= since,
             Some(_) => !is_same_door && self.at >= since,

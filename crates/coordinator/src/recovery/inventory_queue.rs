@@ -84,6 +84,7 @@ mod tests {
             stamp,
             sealed: Some(Duration::ZERO),
             since_lease: Duration::ZERO,
+            last_word: None,
             seats: Vec::new(),
             disk_since: None,
             lacks_notes: None,

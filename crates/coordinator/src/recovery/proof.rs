@@ -592,6 +592,7 @@ mod tests {
             stamp: 1,
             sealed: Some(Duration::ZERO),
             since_lease: Duration::ZERO,
+            last_word: None,
             seats: Vec::new(),
             disk_since: None,
             lacks_notes: None,

@@ -7,6 +7,7 @@ use scatterback_probes::Mark;
 use scatterback_protocol::map::{Assignment, ClusterMap};
 use scatterback_protocol::message::ToMaster;
 use scatterback_protocol::segment::Size;
+use scatterback_protocol::stamp::LastWord;
 use scatterback_protocol::takeover::{Progress, TakeoverReport};
 use scatterback_protocol::{Addr, AssignmentId, LogId, SegmentId, Slot, SlotRange, Time};
 use std::collections::{BTreeMap, BTreeSet};
@@ -161,7 +162,7 @@ impl RecoveryMasters {
     pub fn tell(
         &mut self,
         located: &Located,
-        (wrote_at, fence, counter): (Time, Time, u64),
+        (wrote_at, last_word, fence, counter): (Time, Option<LastWord>, Time, u64),
         is_giving_up: bool,
         size_of: impl Fn(Slot) -> Option<Size>,
         turn: &mut Turn,
@@ -182,6 +183,7 @@ impl RecoveryMasters {
                 manifest: located.manifest.clone(),
                 fence: fence - turn.now,
                 silence: turn.now - wrote_at,
+                last_word,
                 counter,
                 is_giving_up,
                 heard_inquiry: Default::default(),

@@ -15,6 +15,7 @@ use scatterback_protocol::map::Member;
 use scatterback_protocol::map::provenance::Provenance;
 use scatterback_protocol::message::ToBackup;
 use scatterback_protocol::segment::{Inventory, Replica, ReplicaState, Seat, SegmentInfo};
+use scatterback_protocol::stamp::LastWord;
 use scatterback_protocol::{Addr, LogId, NodeId, SegmentId, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -55,6 +56,7 @@ pub struct Answer {
     /// No lease that it granted lasts longer.
     pub lease_until: Time,
     pub came: Time,
+    last_word: Option<LastWord>,
     pub seats: Vec<Seat>,
     pub disk_since: Option<LogId>,
     /// Read it through [`Answer::has_stayed_since`] and [`Answer::returned_as`].
@@ -170,6 +172,15 @@ impl ReplicaMap {
         {
             answer.prefixes.push((prefix, matches));
         }
+    }
+
+    /// The last that any backup has heard of the master's clock (rule: no-late-writes).
+    pub fn last_word(&self, now: Time) -> Option<LastWord> {
+        LastWord::best(self.answers().filter_map(|answer| {
+            let word = answer.last_word?;
+            let ago = word.ago.saturating_add(now - answer.came);
+            Some(LastWord { ago, ..word })
+        }))
     }
 
     pub fn answers(&self) -> impl Iterator<Item = &Answer> {
@@ -344,6 +355,7 @@ impl ReplicaMap {
             mut replicas,
             directories,
             since_lease,
+            last_word,
             seats,
             disk_since,
             lacks_notes,
@@ -380,6 +392,7 @@ impl ReplicaMap {
                 addr: member.profile.peer_addr,
                 lease_until,
                 came: turn.now,
+                last_word,
                 seats,
                 disk_since,
                 provenance: member.provenance,
@@ -450,6 +463,7 @@ mod tests {
             stamp,
             sealed: Some(Duration::ZERO),
             since_lease: Duration::ZERO,
+            last_word: None,
             seats: Vec::new(),
             disk_since: None,
             lacks_notes: None,

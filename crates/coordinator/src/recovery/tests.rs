@@ -95,6 +95,7 @@ fn a_late_digest_of_another_head_is_never_stored_with_the_end() {
             stamp: 1,
             sealed: Some(Duration::ZERO),
             since_lease: Duration::ZERO,
+            last_word: None,
             seats: Vec::new(),
             disk_since: None,
             lacks_notes: None,
@@ -211,6 +212,7 @@ fn recover_beside_repeats() -> (Recoveries, Store) {
                     stamp,
                     sealed: Some(Duration::ZERO),
                     since_lease: Duration::ZERO,
+                    last_word: None,
                     seats: Vec::new(),
                     disk_since: None,
                     lacks_notes: None,
@@ -293,6 +295,7 @@ fn only_first_answers_go_first_and_hold_back_reports_and_ticks() {
         for &node in nodes {
             let inventory = Inventory {
                 since_lease: Duration::ZERO,
+                last_word: None,
                 seats: Vec::new(),
                 disk_since: None,
                 lacks_notes: None,
@@ -348,6 +351,7 @@ fn no_loss_is_accepted_while_answers_to_the_seal_wait_to_be_taken_in() {
         stamp: 1,
         sealed: Some(Duration::ZERO),
         since_lease: Duration::ZERO,
+        last_word: None,
         seats: Vec::new(),
         disk_since: None,
         lacks_notes: None,

@@ -3,9 +3,10 @@
 use super::Log;
 use crate::tail::Holder;
 use scatterback_format::entry::Kind;
-use scatterback_probes::Mark;
-use scatterback_protocol::stamp::{Date, Dates, Lag, Watermark};
-use scatterback_protocol::{FeatureLevel, Seq, Slot, Time};
+use scatterback_probes::{Mark, Mutant};
+use scatterback_protocol::stamp::{Date, Dates, Lag, Margin, Watermark};
+use scatterback_protocol::time::earlier;
+use scatterback_protocol::{FeatureLevel, Seq, Slot, SteadyClock, Time};
 use std::time::Duration;
 
 const JITTER: Duration = Duration::from_micros(100);
@@ -14,6 +15,57 @@ const JITTER: Duration = Duration::from_micros(100);
 pub fn set_time(log: &mut Log, now: Time, level: Option<FeatureLevel>) {
     log.sweeper.young.now = now;
     log.sweeper.young.has_whole_watermark = level >= Some(FeatureLevel::HEAVY_LOADS);
+    log.sweeper.young.has_margin = level >= Some(FeatureLevel::RELEASE_0_7);
+}
+
+/// Tells it the node's clock, and the most by which that has lately been found to lag.
+pub fn set_error(log: &mut Log, clock: Option<SteadyClock>, error: Duration, now: Time) {
+    (log.sweeper.young.clock, log.sweeper.young.error) = (clock, error);
+    if clock.is_some() && !log.sweeper.young.unplaced.is_empty() {
+        for (earliest, at) in std::mem::take(&mut log.sweeper.young.unplaced) {
+            raise_watermark(log, margin_for(log, earliest, at, now).unwrap_or_default());
+        }
+    }
+}
+
+/// By how much any of its dates may be too early, beyond the watermark's margin.
+pub fn error(log: &Log) -> Duration {
+    match log.sweeper.young.unplaced.is_empty() {
+        true => log.sweeper.young.error,
+        false => Duration::MAX,
+    }
+}
+
+/// What the next owner of its keys is to be told of its clock.
+pub fn earliest(log: &Log, now: Time) -> Option<u64> {
+    let young = &log.sweeper.young;
+    let least = young.clock.filter(|_| young.has_margin)?.bounds(now).least;
+    Some(earlier(Time(now.0.saturating_add_signed(least)), young.error).0)
+}
+
+/// An earlier owner has made its last date by this time of the node's, `at`. Its clock then showed `earliest`, or else
+/// may have lagged by so much.
+pub fn inherit_clock(log: &mut Log, earliest: Result<Time, Duration>, at: Time, now: Time) {
+    if log.sweeper.young.has_margin && !Mutant::HeirTrustsDates.is_on() {
+        match margin_for(log, earliest, at, now) {
+            Some(theirs) => inherit_watermark(log, Some(theirs)),
+            None => log.sweeper.young.unplaced.push((earliest, at)),
+        }
+    }
+}
+
+fn margin_for(
+    log: &Log,
+    earliest: Result<Time, Duration>,
+    at: Time,
+    now: Time,
+) -> Option<Watermark> {
+    let greatest = log.sweeper.young.clock?.bounds(now).greatest;
+    let latest = Time(now.0.saturating_add_signed(greatest)).back_by(now - at);
+    Some(Watermark {
+        margin: Margin::between(earliest.unwrap_or_else(|lag| earlier(latest, lag)), latest),
+        ..Watermark::default()
+    })
 }
 
 /// What it was last told.

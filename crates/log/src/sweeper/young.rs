@@ -5,8 +5,8 @@
 //! That can only make a write late for nothing, so it is what a shortage of memory costs.
 
 use scatterback_probes::Mutant;
-use scatterback_protocol::Time;
 use scatterback_protocol::stamp::{Dates, Watermark};
+use scatterback_protocol::{SteadyClock, Time};
 use std::time::Duration;
 
 /// Proxies and clients give up on a write long before this.
@@ -24,6 +24,13 @@ pub(crate) struct Young {
     pub saved: Watermark,
     /// The revision whose digest has the watermark's last lag.
     pub lag_saving: Option<crate::RevisionId>,
+    /// It allows the margin too.
+    pub has_margin: bool,
+    /// See [`crate::dates::set_error`].
+    pub clock: Option<SteadyClock>,
+    pub error: Duration,
+    /// Earlier owners' clocks that wait for this node to learn the time, as given to [`crate::dates::inherit_clock`].
+    pub unplaced: Vec<(Result<Time, Duration>, Time)>,
     /// The most memory that these tombstones may take.
     allowed_bytes: usize,
     /// Those from before this are to go, since they were too many.

@@ -543,6 +543,9 @@ impl Chain {
             self.lease.set_slack(wait);
             self.confirmations.least_patience = wait / 2;
         }
+        if let Some(head) = &mut self.head {
+            head.earliest = scatterback_log::dates::earliest(parts.log, turn.now);
+        }
         let closes = self.close_ended_heads(parts.segments, turn);
         if !self.head().is_some_and(Head::takes_writes) {
             parts.placement.probe_penalized(turn);

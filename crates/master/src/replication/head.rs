@@ -48,6 +48,8 @@ pub struct Head {
     /// None while the master may not rest.
     beats: Option<Beats>,
     pub lateness: Lateness,
+    /// For [`Append::earliest`]. An older value only widens an heir's margin.
+    pub earliest: Option<u64>,
     is_broken: bool,
 }
 
@@ -129,6 +131,7 @@ impl Head {
             renewed: now,
             beats: None,
             lateness: Lateness::new(backups, timing, now),
+            earliest: None,
             is_broken: false,
         }
     }
@@ -319,6 +322,7 @@ impl Head {
             counter: self.counter_awaited(),
             respite_ms: None,
             is_beat: None,
+            earliest: self.earliest,
         };
         for (place, link) in self.links.iter().enumerate() {
             let append = Append {
@@ -525,6 +529,7 @@ impl Head {
                 .max(Some(self.read_counter).filter(|&it| it > link.heard)),
             respite_ms: self.respite_ms(place),
             is_beat: is_beat.then_some(true),
+            earliest: self.earliest,
         })
     }
 

@@ -93,6 +93,7 @@ fn the_end_of_a_log_is_taken_only_from_a_coordinator_that_has_heard_of_the_last_
     for (heard, counter) in [(InquiryId::NONE, 1), (InquiryId(6), 1), (last, 9)] {
         let manifest = ToMaster::Manifest {
             silence: Default::default(),
+            last_word: None,
             source: LogId(2),
             manifest: Default::default(),
             fence: Duration::ZERO,
@@ -120,6 +121,7 @@ fn a_turn_of_the_backup_alone_does_not_run_the_master_and_the_client_port() {
             counter: None,
             respite_ms: None,
             is_beat: None,
+            earliest: None,
         })))
     };
     assert_eq!(run(node, now, append()).0, 0);

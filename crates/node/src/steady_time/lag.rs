@@ -1,11 +1,13 @@
-//! Finds out whether the writes that wait for their backups were dated by a clock that had stood still
+//! Finds out by how much this node's dates have been too early. And whether the writes that wait for their backups were dated by a clock that had stood still
 //! (rule: no-late-writes). The answers that would save them show that, since they have the jurors' clocks.
 
+use scatterback_log::DATES_KEPT;
 use scatterback_protocol::clocks::Certainty;
 use scatterback_protocol::steady::STEP_MIN;
 use scatterback_protocol::time::drift;
-use scatterback_protocol::{Addr, SteadyClock, Time};
+use scatterback_protocol::{Addr, Seq, SteadyClock, Time};
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 /// A time of this node's own, and its offset then.
 pub type Moment = (Time, i64);
@@ -18,6 +20,47 @@ pub struct Lag {
     in_step: Moment,
     /// The era to which that belongs, if it counts at all.
     sure_of: Option<u64>,
+}
+
+/// The most by which a round has found the earliest time of this node's clock to lag, while it made dates.
+#[derive(Default)]
+pub struct Error {
+    /// The clock as it last was, and its era.
+    last: Option<(u64, SteadyClock)>,
+    /// The log's last entry at the last round.
+    proven: Seq,
+    /// In the present stretch of [`DATES_KEPT`], which ends then, and in the one before.
+    worst: [Duration; 2],
+    until: Time,
+}
+
+impl Error {
+    /// To be called in each turn, before any date is made. The log has entries up to `last_seq`.
+    pub fn note(
+        &mut self,
+        clock: Option<(u64, SteadyClock)>,
+        last_seq: Seq,
+        now: Time,
+    ) -> Duration {
+        if self.until <= now {
+            (self.worst, self.until) = ([Duration::ZERO, self.worst[0]], now + DATES_KEPT);
+        }
+        if let Some((old, new)) = std::mem::replace(&mut self.last, clock).zip(clock)
+            && old != new
+        {
+            let [before, after] = [old.1, new.1].map(|it| it.bounds(now));
+            // The pace moves both bounds alike, and proves nothing.
+            let is_round = before.width() != after.width() || before.shared_with(after).is_none();
+            if is_round
+                && std::mem::replace(&mut self.proven, last_seq) != last_seq
+                && old.0 == new.0
+            {
+                let lag = after.greatest.saturating_sub(before.least).max(0);
+                self.worst[0] = self.worst[0].max(Duration::from_nanos(lag as u64));
+            }
+        }
+        self.worst[0].max(self.worst[1])
+    }
 }
 
 impl Lag {

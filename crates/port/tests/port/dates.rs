@@ -347,6 +347,23 @@ fn a_refused_stamp_from_the_far_future_holds_up_only_its_own_connection() {
 }
 
 #[test]
+fn of_two_writes_with_one_date_the_confirmed_one_stays() {
+    for (is_direct, has_failed) in [(true, false), (false, false), (true, true), (false, true)] {
+        let rig = &mut Rig::new();
+        begin(rig);
+        let stamp = Stamp::fresh(rig.clock.now, DOOR);
+        match is_direct {
+            true => rig.ask("SET s new"),
+            false => forward(rig, Stamp::fresh(stamp.date, DOOR | 1 << 32), "SET s new"),
+        };
+        if has_failed {
+            fail_over(rig);
+        }
+        assert!(forward(rig, stamp, "SET s old").starts_with("-LATE"));
+    }
+}
+
+#[test]
 fn so_does_one_that_has_forgotten_them() {
     catching(&[Mutant::ForgetOldWrites], |mut rig| {
         let stamp = begin(&mut rig);

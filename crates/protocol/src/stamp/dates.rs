@@ -102,6 +102,18 @@ impl Date {
         }
     }
 
+    /// The same if its master's clock may have lagged by that margin. A door's own dates do not rest on that clock, but
+    /// a node's may be another node's.
+    pub fn may_follow_within(self, margin: Duration, seen: Time, writer: u64) -> bool {
+        (self.door() != byte_of(writer) || self.door() == 0)
+            && self.may_follow(earlier(seen, margin), writer)
+    }
+
+    /// Whether its door was a node.
+    pub fn is_direct(self) -> bool {
+        self.door() == 0
+    }
+
     /// One date for both writes. It names the door of the one that counts for longer.
     #[inline]
     pub fn and(self, other: Date) -> Date {

@@ -5,9 +5,11 @@
 //! If that is still there, it repeats the write with `seen` raised to `t` or more, and otherwise leaves it out.
 
 mod dates;
+mod margin;
 mod watermark;
 
 pub use dates::{CLOCK_ERROR, Date, Dates};
+pub use margin::{LastWord, Margin};
 pub use watermark::{Lag, Watermark};
 
 use crate::{LogId, Time};

@@ -1,9 +1,13 @@
 //! What a log knows of its keys' writes beyond the dates in their entries.
 
 use super::dates::Words;
-use super::{CLOCK_ERROR, Date, Dates};
+use super::{CLOCK_ERROR, Date, Dates, Margin};
 use crate::Time;
 use minicbor::{Decode, Decoder, Encode, Encoder, decode, encode};
+use std::time::Duration;
+
+/// A margin that has ended so long before another is not stretched to that one's end. No door holds a write for so long.
+const MARGIN_KEPT: Duration = Duration::from_secs(60);
 
 /// It only rises. Digests, moves and images carry it. All but `absent` needs feature level 11.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -15,6 +19,8 @@ pub struct Watermark {
     /// The same for a deletion. Its key was absent, so it is none of those that have not changed since.
     pub idle_deletion: Date,
     pub lag: Lag,
+    /// For the dates that earlier owners have made.
+    pub margin: Margin,
 }
 
 /// Masters have hidden pauses, and dated some writes too early before they knew.
@@ -34,6 +40,8 @@ pub(super) struct More {
     idle: Dates,
     #[n(1)]
     lag: [u64; 3],
+    #[n(2)]
+    margin: Option<Margin>,
 }
 
 impl Lag {
@@ -77,11 +85,19 @@ impl Watermark {
 
     /// One that stands for all that both do.
     pub fn and(self, other: Watermark) -> Watermark {
+        let mut margins = [self.margin, other.margin];
+        margins.sort_unstable_by_key(|it| it.until);
+        let ([first, mut margin], mut lag) = (margins, self.lag.and(other.lag));
+        match first.until + MARGIN_KEPT < margin.until {
+            true => lag.earlier_until = lag.earlier_until.max(first.until + first.by),
+            false => margin.by = margin.by.max(first.by),
+        }
         Watermark {
             absent: self.absent.and(other.absent),
             idle_change: self.idle_change.and(other.idle_change),
             idle_deletion: self.idle_deletion.and(other.idle_deletion),
-            lag: self.lag.and(other.lag),
+            lag,
+            margin,
         }
     }
 
@@ -89,7 +105,7 @@ impl Watermark {
     pub fn may_follow(&self, date: Date, seen: Time, writer: u64) -> bool {
         let until = match self.lag.from <= date.without_lag().time() + CLOCK_ERROR {
             _ if date == Date::NONE => Time(0),
-            true => self.lag.until,
+            true => self.lag.until.max(self.lag.earlier_until),
             false => self.lag.earlier_until,
         };
         date.may_follow(seen, writer) || seen < until
@@ -112,6 +128,7 @@ impl<C> Encode<C> for Watermark {
             Box::new(More {
                 idle: Dates { changed, replaced },
                 lag: [lag.from.0, lag.until.0, lag.earlier_until.0],
+                margin: Some(self.margin).filter(|&it| it != Margin::default()),
             })
         });
         Words::of(self.absent, more).encode(out, context)
@@ -133,6 +150,7 @@ impl<'b, C> Decode<'b, C> for Watermark {
                     until,
                     earlier_until,
                 },
+                margin: more.margin.unwrap_or_default(),
             }
         }))
     }
@@ -176,6 +194,21 @@ mod tests {
                 assert!(!is_met(&one) || ms(seen) < last);
             }
         }
+    }
+
+    #[test]
+    fn a_margin_covers_all_that_it_stands_for_and_ends_in_a_minute() {
+        let of = |by, until| Watermark {
+            margin: Margin::between(ms(until - by), ms(until)),
+            ..Watermark::default()
+        };
+        let both = of(20, 1000).and(of(2, 5000));
+        assert_eq!(both, of(20, 5000));
+        let bytes = minicbor::to_vec(both).unwrap();
+        assert_eq!(minicbor::decode::<Watermark>(&bytes).unwrap(), both);
+        let later = both.and(of(1, 70_000));
+        assert_eq!(later.margin, of(1, 70_000).margin);
+        assert!(later.may_follow(Date::new(ms(4990), 0), ms(5009), 0));
     }
 
     #[test]

@@ -3,19 +3,28 @@ use scatterback_model::late::{
     CONNECTED_RUNS, Flaw, Late, NEWER_STAYS, REPEAT_RUNS, RIVAL_IS_REAL, Scene, Twist,
 };
 use stateright::{Checker, HasDiscoveries, Model};
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
-/// It searches every eleventh scene, or with `ALL_SCENES=1` each.
 #[test]
 fn no_abandoned_write_undoes_a_newer_one_and_none_is_dropped_without_a_rival() {
-    let step = std::env::var_os("ALL_SCENES").map_or(11, |_| 1);
-    let mut states = 0;
-    for scene in Scene::all().into_iter().step_by(step) {
-        println!("{scene:?}");
-        let search = Late { scene, flaw: None }.checker().spawn_dfs().join();
-        states += search.unique_state_count();
-        search.assert_properties();
-    }
-    println!("{states} states");
+    let (scenes, states) = (Mutex::new(Scene::all()), AtomicUsize::new(0));
+    let search_all = || {
+        while let Some(scene) = { scenes.lock().unwrap().pop() } {
+            let search = Late { scene, flaw: None }.checker().spawn_dfs().join();
+            states.fetch_add(search.unique_state_count(), Ordering::Relaxed);
+            assert!(
+                search.discoveries().is_empty(),
+                "{scene:?}: {:?}",
+                search.discoveries()
+            );
+        }
+    };
+    let threads = std::thread::available_parallelism()
+        .map_or(1, usize::from)
+        .min(8);
+    std::thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(search_all))));
+    println!("{} states", states.into_inner());
 }
 
 #[test]

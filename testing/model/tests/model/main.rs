@@ -8,6 +8,7 @@ mod functions;
 mod jury;
 mod late;
 mod leases;
+mod margin;
 mod messages;
 mod quorum;
 mod recording;

@@ -149,6 +149,7 @@ impl Backup {
                     stamp: self.stamp,
                     sealed: Some(dead.logs[&log].lease_until - now),
                     since_lease: Duration::ZERO,
+                    last_word: None,
                     seats: Vec::new(),
                     disk_since: None,
                     lacks_notes: Some(true),

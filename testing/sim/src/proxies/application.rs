@@ -145,7 +145,6 @@ impl Application {
                 proxy,
                 connection: pipeline.id(),
                 sent: cx.now,
-                lag: ledger.lag_of(proxy),
                 earliness: proxies[proxy].earliness(cx.now),
                 is_of_loader: length > WINDOW,
                 answer: Answer::None,

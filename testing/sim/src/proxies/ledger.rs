@@ -20,8 +20,8 @@ pub(super) struct Ledger {
     pub dated_from: BTreeMap<usize, Time>,
     /// The most by which the proxies' readings of that clock have differed, from each other or from their last.
     pub clock_error: Duration,
-    /// The most by which the nodes' crystals can take their clocks apart.
-    pub spread: Duration,
+    /// The widest margin that any node has allowed for the clocks, from each of these times on.
+    margins: Vec<(Time, Duration)>,
     offsets: BTreeMap<usize, u64>,
     /// The key that each application now writes in each slot. Without one, all share it.
     current: BTreeMap<(Option<usize>, Slot), usize>,
@@ -45,8 +45,6 @@ pub(super) struct Write {
     pub proxy: usize,
     pub connection: u64,
     pub sent: Time,
-    /// By how much its proxy's clock was then behind the other's, as far as the nodes' crystals explain that.
-    pub lag: Duration,
     /// Its date may be so much too early.
     pub earliness: Duration,
     /// Its pipeline has filled the socket.
@@ -99,7 +97,8 @@ impl Ledger {
     }
 
     /// Unless the dates of all entries could be had all along, a write may be left out for one that its master cannot rule out.
-    /// After a master's hidden pause, or with clocks that differ, so it may for one that is up to the `leeway` earlier.
+    /// After a master's hidden pause, or with clocks that differ, so it may for one that is up to the `leeway` earlier, or within the
+    /// nodes' margin. Nothing excuses a confirmed write that is undone.
     pub fn check(&self, has_dates: bool, leeway: Duration) {
         let mut runs = vec![[0; 2]; self.writes.len()];
         let mut orders = Vec::new();
@@ -126,6 +125,7 @@ impl Ledger {
             }
             let keys = [write.key].into_iter().chain(write.far_key);
             let mut others = keys.flat_map(|it| &orders[it]).map(|&it| &self.writes[it]);
+            let leeway = leeway.saturating_add(self.margin_for(write));
             let is_excused = write.end != End::Open
                 && (!has_dates
                     || !self.was_dated(write.proxy, write.sent)
@@ -147,9 +147,22 @@ impl Ledger {
         self.offsets.insert(proxy, offset);
     }
 
-    pub fn lag_of(&self, proxy: usize) -> Duration {
-        let offsets = self.offsets.values().max().zip(self.offsets.get(&proxy));
-        Duration::from_nanos(offsets.map_or(0, |(most, own)| most - own)).min(self.spread)
+    pub fn note_margin(&mut self, margin: Duration, now: Time) {
+        if self.margins.last().is_none_or(|it| it.1 != margin) {
+            self.margins.push((now, margin));
+        }
+    }
+
+    /// Its door has had the earliest time of some nodes, and its master has judged by the latest of its own.
+    fn margin_for(&self, write: &Write) -> Duration {
+        let [first, last] =
+            [write.sent, write.answered].map(|at| self.margins.partition_point(|it| it.0 <= at));
+        let during = self.margins[first.saturating_sub(1)..last].iter();
+        during
+            .map(|it| it.1)
+            .max()
+            .unwrap_or_default()
+            .saturating_mul(2)
     }
 
     /// Whether the proxy has yet to answer a write from before it knew the cluster's clock.
@@ -171,18 +184,10 @@ impl Ledger {
         let is_settled = older.answer != Answer::InDoubt;
         let is_dated = !self.has_old_level || self.was_dated(older.proxy, older.sent);
         let (closed, leeway) = match older.end {
-            // A door can follow nodes that are ahead of its write's master (pair C).
-            End::GaveUp(at) if newer.proxy != older.proxy => (at, newer.lag),
-            End::ClosedAtOnce if newer.proxy != older.proxy && newer.replaces => {
-                let is_measured = [older, newer]
-                    .iter()
-                    .all(|it| self.was_dated(it.proxy, it.sent));
-                (
-                    older.sent,
-                    if is_measured { newer.lag } else { self.spread },
-                )
-            }
             End::GaveUp(at) => (at, Duration::ZERO),
+            End::ClosedAtOnce if newer.replaces && newer.proxy != older.proxy => {
+                (older.sent, Duration::ZERO)
+            }
             // Of two writes that one proxy takes at the same instant, neither is the later.
             End::ClosedAtOnce if newer.replaces => (older.sent, Duration::from_nanos(1)),
             // In this time only an overwrite makes it late (pair B).

@@ -21,12 +21,12 @@ use crate::failure::Promise;
 use crate::nemesis::Nemesis;
 use crate::world::World;
 use crate::world::agenda::Event;
-use crate::world::clock::greatest_spread;
 use crate::world::context::Context;
 use application::Application;
 use ledger::Ledger;
 use proxy::Proxy;
 use scatterback_probes::Mark;
+use scatterback_protocol::Time;
 use std::time::Duration;
 
 const PROXIES: usize = 2;
@@ -69,6 +69,10 @@ impl Proxies {
         }
     }
 
+    pub fn note_margin(&mut self, margin: Duration, now: Time) {
+        self.ledger.note_margin(margin, now);
+    }
+
     /// Without bytes, the node has closed that socket.
     pub fn receive(
         &mut self,
@@ -81,7 +85,6 @@ impl Proxies {
 
     fn start(&mut self, around: &mut Surroundings) {
         let (cx, keys) = (&mut around.cx, &around.workload.keys);
-        self.ledger.spread = greatest_spread(cx.setup.drifting_clocks);
         self.ledger.has_old_level = cx.setup.mixed_builds;
         let slots = Vec::from_iter((0..3).map(|_| keys[cx.rng.usize(..keys.len())].slot));
         self.proxies = Vec::from_iter((0..PROXIES).map(|index| Proxy::start(cx, index, &slots)));

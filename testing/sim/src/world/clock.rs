@@ -18,11 +18,6 @@ pub(super) fn greatest_gain(may_drift_far: bool) -> u64 {
     if may_drift_far { 64 } else { 1_000 }
 }
 
-/// How far the crystals can take two nodes' steady times apart, between two rounds of their agreement.
-pub(crate) fn greatest_spread(may_drift_far: bool) -> Duration {
-    Duration::from_millis(800) / greatest_gain(may_drift_far) as u32
-}
-
 impl MonotonicClock {
     pub fn random(rng: &mut Rng, may_drift_far: bool) -> MonotonicClock {
         let fastest = greatest_gain(may_drift_far);
@@ -41,6 +36,12 @@ impl MonotonicClock {
     /// It has stood still for this long, during which nobody has read it.
     pub fn lose(&mut self, duration: Duration) {
         self.lost += duration.as_nanos() as u64;
+    }
+
+    /// From now on it gains one nanosecond in so many.
+    pub fn set_gain(&mut self, gain: u64, now: Time) {
+        self.origin.0 += now.0 / self.gain;
+        (self.gain, self.lost) = (gain, self.lost + now.0 / gain);
     }
 
     pub fn leap(&mut self, by: Duration) {

@@ -10,9 +10,10 @@ use scatterback_protocol::stamp::{GRACE, Stamp};
 use scatterback_protocol::time::earlier;
 use scatterback_protocol::{Slot, Time};
 use scatterback_sim::clients::Reply;
+use scatterback_sim::world::Id;
 use scatterback_sim::world::network::Fate;
 use scatterback_sim::world::process::Step;
-use scatterback_sim::{Promise, World};
+use scatterback_sim::{Promise, Setup, World};
 use std::time::Duration;
 
 /// The writes are so far apart. That is more than the clocks' error, and than what their drift may add while a
@@ -433,6 +434,194 @@ fn a_direct_write_is_safe_although_its_master_had_just_hidden_a_pause_and_then_f
     ] {
         play_with(without_pulses, |world| {
             master_hides_a_pause_before(world, faults, newer)
+        });
+    }
+}
+
+impl Scene<'_> {
+    fn master(&mut self) -> Id {
+        self.until(|it| it.world.observer.owner(it.slot))
+    }
+
+    /// A write at a door that follows this node, and then a direct one of the same key.
+    fn abandon_and_overwrite(&mut self, key: usize, followed: Id) -> Write {
+        let seen = self.until(|it| {
+            let link = it.world.listen(followed, "CLIENT CLOCK STEADY");
+            match await_replies(it.world, link, 1)? {
+                Reply::Integer(time) => Some(Time(time as u64)),
+                _ => None,
+            }
+        });
+        let newer = format!("SET {}{key} new", self.tag);
+        self.until(|it| it.try_once(&newer, Stamp::NEVER_LATE));
+        let stamp = Stamp::fresh(seen, 1 << 63 | key as u64);
+        Write {
+            op: Op::Set,
+            key,
+            stamp,
+        }
+    }
+
+    /// It has been long on its way from its door, so it shows the master nothing of the time.
+    fn expect_late(&mut self, write: Write) {
+        let late = self.until(|it| {
+            let lag = it.time() - write.stamp.date;
+            it.attempt(write, lag)
+        });
+        if late {
+            Promise::RightAnswers.fail(format!("{write:?} has undone a confirmed write"));
+        }
+    }
+}
+
+/// The writes are spread over a round of the nodes' agreement, in which the master falls behind by up to 12 ms.
+fn crystal_is_slow_before(world: &mut World, fault: Fault) {
+    let mut scene = Scene::new(world);
+    let master = scene.master();
+    for node in scene.world.nodes() {
+        scene
+            .world
+            .set_crystal(node, if node == master { 1 << 30 } else { 64 });
+    }
+    scene.world.run_for(SECOND * 3);
+    let followed = scene.world.nodes().find(|&it| it != master).unwrap();
+    let mut held = Vec::from_iter((0..20).map(|key| {
+        scene.world.run_for(SECOND / 20);
+        let write = scene.abandon_and_overwrite(key, followed);
+        if matches!(fault, Fault::None) {
+            scene.world.run_for(GRACE);
+            scene.expect_late(write);
+        }
+        write
+    }));
+    scene.inflict(fault);
+    held.drain(..).for_each(|it| scene.expect_late(it));
+}
+
+pub fn drifting(seed: u64) -> Setup {
+    Setup {
+        drifting_clocks: true,
+        ..without_pulses(seed)
+    }
+}
+
+pub fn master_has_a_slow_crystal(world: &mut World) {
+    crystal_is_slow_before(world, Fault::None)
+}
+
+#[test]
+fn a_direct_write_is_safe_although_its_masters_crystal_is_slow() {
+    play_with(drifting, master_has_a_slow_crystal);
+    for fault in [Fault::Crash, Fault::Restart, Fault::Flood] {
+        play_with(drifting, |world| crystal_is_slow_before(world, fault));
+    }
+}
+
+pub fn fourteen_without_pulses(seed: u64) -> Setup {
+    Setup {
+        blocks_datagrams: true,
+        ..Setup::plain(seed, 14)
+    }
+}
+
+/// The pause is too short for the other nodes' questions to show it.
+fn jurors_share_a_pause_before(world: &mut World, then: impl Fn(&mut Scene, Write)) {
+    let mut scene = Scene::new(world);
+    scene.world.run_for(SECOND * 2);
+    let (master, observer) = (scene.master(), &scene.world.observer);
+    let mut paused = observer.jury(observer.head(observer.log_of(master).unwrap()).unwrap());
+    paused.push(master);
+    paused
+        .iter()
+        .for_each(|&it| scene.world.freeze(it, FOREVER));
+    scene.world.run_for(GRACE);
+    (paused.iter()).for_each(|&it| scene.world.resume_unaware(it, GRACE));
+    let followed = scene.world.nodes().find(|it| !paused.contains(it)).unwrap();
+    let older = scene.abandon_and_overwrite(0, followed);
+    then(&mut scene, older);
+}
+
+/// Its door sends it with the right time, which is that of the node that is furthest ahead.
+fn arrives_promptly_after(scene: &mut Scene, older: Write, fault: Fault) {
+    scene.inflict(fault);
+    let once = format!(
+        "ONCE older 1 0 {}@ SET {}0 old",
+        older.stamp.date.0 / 1_000_000,
+        scene.tag
+    );
+    let reply = scene.until(|it| {
+        let times = it
+            .world
+            .nodes()
+            .filter_map(|node| it.world.steady_time(node));
+        let sent = Time(times.max()?.0);
+        it.try_once(
+            &once,
+            Stamp {
+                sent,
+                ..older.stamp
+            },
+        )
+    });
+    if !reply.is_error("LATE") {
+        Promise::RightAnswers.fail("the older write has undone a confirmed one");
+    }
+}
+
+pub fn master_and_jurors_hide_a_pause(world: &mut World) {
+    jurors_share_a_pause_before(world, |scene, older| {
+        arrives_promptly_after(scene, older, Fault::Crash)
+    });
+}
+
+#[test]
+fn and_although_it_has_hidden_a_pause_with_its_jurors_and_then_fails() {
+    play_with(fourteen_without_pulses, master_and_jurors_hide_a_pause);
+    for (found_in, fault) in [
+        (0, Fault::None),
+        (0, Fault::Restart),
+        (2, Fault::Crash),
+        (2, Fault::Flood),
+    ] {
+        play_with(fourteen_without_pulses, |world| {
+            jurors_share_a_pause_before(world, |scene, older| {
+                scene.world.run_for(SECOND * found_in);
+                arrives_promptly_after(scene, older, fault)
+            })
+        });
+    }
+}
+
+/// The master sees just what it would if there had been no pause, and the older write had been sent after the other.
+#[test]
+fn limit_a_pause_that_jurors_share_and_as_long_a_delay_of_the_older_write_undo_a_confirmed_one() {
+    let undone = std::sync::atomic::AtomicUsize::new(0);
+    play_with(fourteen_without_pulses, |world| {
+        jurors_share_a_pause_before(world, |scene, older| {
+            scene.world.run_for(GRACE * 2);
+            let has_run = scene.deliver(older);
+            undone.fetch_add(has_run.into(), std::sync::atomic::Ordering::Relaxed);
+        })
+    });
+    assert!(undone.into_inner() > 0);
+}
+
+/// The crystals are sound, and the rounds have measured them.
+#[test]
+fn the_margin_is_a_few_milliseconds_and_not_much_more_after_a_crash() {
+    for (fault, margin_ms) in [(Fault::None, 5), (Fault::Crash, 25)] {
+        play(7, |world| {
+            let mut scene = Scene::new(world);
+            // What the first rounds have left open is remembered for up to two minutes.
+            scene
+                .world
+                .run_for(SECOND * if margin_ms > 5 { 121 } else { 2 });
+            let earlier = scene.write(Op::Set, 0, 0);
+            scene.expect(earlier, None);
+            scene.world.run_for(Duration::from_millis(margin_ms));
+            let unread = scene.write(Op::Set, 0, 1);
+            scene.inflict(fault);
+            scene.expect(unread, None);
         });
     }
 }

@@ -439,6 +439,13 @@ fn script(mutant: Mutant) -> Option<Script> {
         }
         TracesAreForgotten => dates::trace_is_dropped_before_crashes,
         FlushLeavesNoDate => dates::flush_is_followed_by_crashes,
+        NoMargin => return Some((dates::drifting, dates::master_has_a_slow_crystal)),
+        HeirTrustsDates => {
+            return Some((
+                dates::fourteen_without_pulses,
+                dates::master_and_jurors_hide_a_pause,
+            ));
+        }
         TakenOnlyCounts => dates::member_is_popped,
         ForgottenFieldsRun => dates::field_is_written_again_before_a_crash,
         OverwriteHasGrace | TrustDoorsClock => dates::client_goes_on_at_once_at_a_door_that_lags,

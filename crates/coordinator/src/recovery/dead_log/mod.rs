@@ -800,7 +800,12 @@ impl Recovery {
         self.report.fenced = Some(fence - self.declared);
         let size_of = |slot| self.digests.size_of(slot);
         let is_giving_up = self.loss.will_serve_older();
-        let times = (wrote_at, fence, counter);
+        let times = (
+            wrote_at,
+            self.replica_map.last_word(turn.now),
+            fence,
+            counter,
+        );
         (self.recovery_masters).tell(located, times, is_giving_up, size_of, turn);
     }
 
