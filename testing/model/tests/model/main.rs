@@ -14,6 +14,7 @@ mod quorum;
 mod recording;
 mod scars;
 mod steady;
+mod switches;
 mod trades;
 mod waiters;
 mod will;
