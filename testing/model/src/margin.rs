@@ -121,7 +121,7 @@ impl Margins {
         let is_excused = state.hidden > 0
             && state.confirmed_at - state.abandoned_at <= state.now - state.sent_at + WIDTH
             && !self.has(Flaw::NoLimitOfSharedPause);
-        let doubt = 4 * WIDTH + PAUSE * i8::from(state.has_paused);
+        let doubt = 5 * WIDTH + PAUSE * i8::from(state.has_paused);
         match is_late {
             true => (state.confirmed_at + doubt < state.abandoned_at).then_some(WITHIN_MARGIN),
             false => (state.is_rival_later && !is_excused).then_some(CONFIRMED_STAYS),

@@ -3,6 +3,7 @@
 
 use scatterback_log::DATES_KEPT;
 use scatterback_protocol::clocks::Certainty;
+use scatterback_protocol::stamp::Margin;
 use scatterback_protocol::steady::STEP_MIN;
 use scatterback_protocol::time::drift;
 use scatterback_protocol::{Addr, Seq, SteadyClock, Time};
@@ -22,24 +23,27 @@ pub struct Lag {
     sure_of: Option<u64>,
 }
 
+/// The log's last entry, and the margin for its earlier owners, which was measured against this clock.
+pub type Uses = (Seq, Margin);
+
 /// The most by which a round has found the earliest time of this node's clock to lag, while it made dates.
 #[derive(Default)]
 pub struct Error {
     /// The clock as it last was, and its era.
     last: Option<(u64, SteadyClock)>,
-    /// The log's last entry at the last round.
-    proven: Seq,
+    /// What the log had used the clock for at the last round.
+    proven: Uses,
     /// In the present stretch of [`DATES_KEPT`], which ends then, and in the one before.
     worst: [Duration; 2],
     until: Time,
 }
 
 impl Error {
-    /// To be called in each turn, before any date is made. The log has entries up to `last_seq`.
+    /// To be called in each turn, before any date is made.
     pub fn note(
         &mut self,
         clock: Option<(u64, SteadyClock)>,
-        last_seq: Seq,
+        uses: Uses,
         now: Time,
     ) -> Duration {
         if self.until <= now {
@@ -52,10 +56,11 @@ impl Error {
             // The pace moves both bounds alike, and proves nothing.
             let is_round = before.width() != after.width() || before.shared_with(after).is_none();
             if is_round
-                && std::mem::replace(&mut self.proven, last_seq) != last_seq
+                && std::mem::replace(&mut self.proven, uses) != uses
                 && old.0 == new.0
             {
                 let lag = after.greatest.saturating_sub(before.least).max(0);
+                tracing::debug!(lag, "a round has bounded the dates' lag");
                 self.worst[0] = self.worst[0].max(Duration::from_nanos(lag as u64));
             }
         }
