@@ -305,7 +305,6 @@ pub(super) fn judge(
                 }
                 dates.changed = unknown_change(name).unwrap_or(dates.changed);
             }
-            eprintln!("XX {dates:?} {:?} seen {seen:?} {own_error:?} {:?}", dates.replaced.time(), timed.error);
             if is_rival(dates.replaced) || is_touchy(name) && is_rival(dates.changed) {
                 return Verdict::Late;
             }

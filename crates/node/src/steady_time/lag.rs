@@ -23,6 +23,9 @@ pub struct Lag {
     sure_of: Option<u64>,
 }
 
+/// A round moves the bounds in several steps, as its answers come.
+const ROUND_TAKES: Duration = Duration::from_millis(400);
+
 /// The log's last entry, and the margin for its earlier owners, which was measured against this clock.
 pub type Uses = (Seq, Margin);
 
@@ -33,6 +36,8 @@ pub struct Error {
     last: Option<(u64, SteadyClock)>,
     /// What the log had used the clock for at the last round.
     proven: Uses,
+    /// The least offset by which it had made dates before the running round, and when that round counts as over.
+    floor: Option<(i64, Time)>,
     /// In the present stretch of [`DATES_KEPT`], which ends then, and in the one before.
     worst: [Duration; 2],
     until: Time,
@@ -53,14 +58,17 @@ impl Error {
             && old != new
         {
             let [before, after] = [old.1, new.1].map(|it| it.bounds(now));
+            let has_jumped = before.shared_with(after).is_none();
             // The pace moves both bounds alike, and proves nothing.
-            let is_round = before.width() != after.width() || before.shared_with(after).is_none();
-            if is_round
-                && std::mem::replace(&mut self.proven, uses) != uses
-                && old.0 == new.0
-            {
-                let lag = after.greatest.saturating_sub(before.least).max(0);
-                tracing::debug!(lag, "a round has bounded the dates' lag");
+            let is_round = has_jumped || before.width() != after.width();
+            self.floor.take_if(|it| it.1 <= now || old.0 != new.0);
+            let is_used = is_round && std::mem::replace(&mut self.proven, uses) != uses;
+            if (is_used || has_jumped) && old.0 == new.0 {
+                let floor = self.floor.get_or_insert((before.least, now + ROUND_TAKES));
+                floor.0 = floor.0.min(before.least);
+            }
+            if let Some((least, _)) = self.floor.filter(|_| is_round) {
+                let lag = after.greatest.saturating_sub(least).max(0);
                 self.worst[0] = self.worst[0].max(Duration::from_nanos(lag as u64));
             }
         }
