@@ -117,6 +117,7 @@ master's keys waited until its whole log had been replayed.
 - [late-repeats.md](late-repeats.md): keeping a hot key for a late write in place of a grace, and the proxy's other late writes
 - [node-as-a-door.md](node-as-a-door.md): dating the writes of direct clients and of the Rust client, and how long later ones wait
 - [offers-to-waiters.md](offers-to-waiters.md): popping for a proxy's blocked client only after a look, without waking all or costing it its turn
+- [margin-for-the-clocks.md](margin-for-the-clocks.md): why an unread write gives way where the clocks leave doubt, and how an heir measures a dead master's clock
 - [lagging-masters.md](lagging-masters.md): writes that a master dates just after its hidden pause, and those that change nothing
 - [refused-watches.md](refused-watches.md): go-redis's false success, and the nil after a redirected `WATCH`
 - [proxy.md](proxy.md): keeping a pipeline's order through retries, and what the proxy costs

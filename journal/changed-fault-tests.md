@@ -798,3 +798,4 @@ Each file lists the changes and their verdicts. Their second and third readers a
 ## Dates by proof
 
 - [dates-by-proof.md](changed-fault-tests/dates-by-proof.md)
+- [margin-for-the-clocks.md](changed-fault-tests/margin-for-the-clocks.md)

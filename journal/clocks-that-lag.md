@@ -75,7 +75,7 @@ The first byte of the expected reply would do, but the repeat may get a reply of
 |---|---|
 | All clocks agree. A `SET` is confirmed at door B, and 0.5 ms later another is sent to door A and left unread. It is held up for a second, and must run. | The nodes that door A follows are 1 ms ahead of the master. The unread `SET` came first, and the other just after its close. It must not run. |
 
-The stamps and their arrivals are the same. Asking the master's clock afterwards does not help, since crystals may part by more than that in the second. A margin would drop the first history's write with no fault, so we serve that one.
+The stamps and their arrivals are the same. Asking the master's clock afterwards does not help, since crystals may part by more than that in the second. A margin would drop the first history's write with no fault, so we served that one. [Release 0.7.0](margin-for-the-clocks.md) serves the other.
 The second takes nodes that differ by more than a round trip, since the door lags by an answer's way and the newer write counts from the end of its own. The simulator meets it with no time between the close and the next write, and crystals that are off by a 1,000th or a 64th.
 
 Two unread writes can also still change places if the later is behind a full socket, since it is dated by its client's last sign of life. That is pair C too. The simulator does not excuse it, and we know of one seed that met it.

@@ -216,7 +216,9 @@ impl SteadyTime {
             dates::note_lag(master.log(), times);
         }
         let (clock, log) = (self.clock.map(|it| (self.era.number, it)), master.log());
-        let error = self.error.note(clock, (log.last_seq(), dates::watermark(log).margin), now);
+        let error = self
+            .error
+            .note(clock, (log.last_seq(), dates::watermark(log).margin), now);
         dates::set_error(log, self.clock, error, now);
         master.suspect_lag(self.clock.is_some() && self.lag.is_suspected(certainty));
     }

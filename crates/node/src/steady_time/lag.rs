@@ -45,12 +45,7 @@ pub struct Error {
 
 impl Error {
     /// To be called in each turn, before any date is made.
-    pub fn note(
-        &mut self,
-        clock: Option<(u64, SteadyClock)>,
-        uses: Uses,
-        now: Time,
-    ) -> Duration {
+    pub fn note(&mut self, clock: Option<(u64, SteadyClock)>, uses: Uses, now: Time) -> Duration {
         if self.until <= now {
             (self.worst, self.until) = ([Duration::ZERO, self.worst[0]], now + DATES_KEPT);
         }

@@ -544,17 +544,13 @@ fn jurors_share_a_pause_before(world: &mut World, then: impl Fn(&mut Scene, Writ
 /// Its door sends it with the right time, which is that of the node that is furthest ahead.
 fn arrives_promptly_after(scene: &mut Scene, older: Write, fault: Fault) {
     scene.inflict(fault);
-    let once = format!(
-        "ONCE older 1 0 {}@ SET {}0 old",
-        older.stamp.date.0 / 1_000_000,
-        scene.tag
-    );
     let reply = scene.until(|it| {
         let times = it
             .world
             .nodes()
             .filter_map(|node| it.world.steady_time(node));
         let sent = Time(times.max()?.0);
+        let once = format!("ONCE older 1 0 {}@ SET {}0 old", sent.0 / 1_000_000, it.tag);
         it.try_once(
             &once,
             Stamp {
@@ -564,7 +560,7 @@ fn arrives_promptly_after(scene: &mut Scene, older: Write, fault: Fault) {
         )
     });
     if !reply.is_error("LATE") {
-        Promise::RightAnswers.fail("the older write has undone a confirmed one");
+        Promise::RightAnswers.fail(format!("the older write has got {reply:?}"));
     }
 }
 
