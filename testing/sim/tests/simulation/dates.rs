@@ -132,7 +132,7 @@ impl Scene<'_> {
             Op::Persist => format!("{once} PERSIST {key}"),
             Op::SetField => format!("{once} HSET {key} field 1"),
             Op::DeleteField => format!("{once} HDEL {key} field"),
-            Op::AddToMember => format!("{once} ZADD {key} NX 1 member"),
+            Op::AddToMember => format!("{once} ZINCRBY {key} 1 member"),
             Op::Flush => format!("INSLOTS {slot} {slot} YIELD @ FLUSHALL"),
         };
         let sent = Time(now.0 - lag.as_nanos() as u64);
@@ -143,7 +143,7 @@ impl Scene<'_> {
                 ..write.stamp
             },
         )?;
-        let has_run = matches!(reply, Reply::Status(_) | Reply::Integer(_));
+        let has_run = matches!(reply, Reply::Status(_) | Reply::Integer(_) | Reply::Bulk(_));
         assert!(has_run || reply.is_error("LATE"), "{reply:?}");
         Some(has_run)
     }
