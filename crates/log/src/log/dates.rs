@@ -48,7 +48,8 @@ pub fn earliest(log: &Log, now: Time) -> Option<u64> {
 pub fn inherit_clock(log: &mut Log, earliest: Result<Time, Duration>, at: Time, now: Time) {
     if log.sweeper.young.has_margin && !Mutant::HeirTrustsDates.is_on() {
         match margin_for(log, earliest, at, now) {
-            Some(theirs) => inherit_watermark(log, Some(theirs)),
+            // The digest that lists the inherited entries will have it.
+            Some(theirs) => raise_watermark(log, theirs),
             None => log.sweeper.young.unplaced.push((earliest, at)),
         }
     }

@@ -541,15 +541,18 @@ fn jurors_share_a_pause_before(world: &mut World, then: impl Fn(&mut Scene, Writ
     then(&mut scene, older);
 }
 
-/// Its door sends it with the right time, which is that of the node that is furthest ahead.
-fn arrives_promptly_after(scene: &mut Scene, older: Write, fault: Fault) {
+/// Its door's clock has run on, also where the paused nodes have outvoted the others and taken the time back.
+fn arrives_promptly_after(scene: &mut Scene, older: Write, (wait, fault): (Duration, Fault)) {
+    let began = scene.world.now;
+    scene.world.run_for(wait);
     scene.inflict(fault);
     let reply = scene.until(|it| {
         let times = it
             .world
             .nodes()
             .filter_map(|node| it.world.steady_time(node));
-        let sent = Time(times.max()?.0);
+        let latest = Time(times.max()?.0);
+        let sent = latest.max(older.stamp.date + (it.world.now - began));
         let once = format!("ONCE older 1 0 {}@ SET {}0 old", sent.0 / 1_000_000, it.tag);
         it.try_once(
             &once,
@@ -566,7 +569,7 @@ fn arrives_promptly_after(scene: &mut Scene, older: Write, fault: Fault) {
 
 pub fn master_and_jurors_hide_a_pause(world: &mut World) {
     jurors_share_a_pause_before(world, |scene, older| {
-        arrives_promptly_after(scene, older, Fault::Crash)
+        arrives_promptly_after(scene, older, (Duration::ZERO, Fault::Crash))
     });
 }
 
@@ -581,8 +584,7 @@ fn and_although_it_has_hidden_a_pause_with_its_jurors_and_then_fails() {
     ] {
         play_with(fourteen_without_pulses, |world| {
             jurors_share_a_pause_before(world, |scene, older| {
-                scene.world.run_for(SECOND * found_in);
-                arrives_promptly_after(scene, older, fault)
+                arrives_promptly_after(scene, older, (SECOND * found_in, fault))
             })
         });
     }
