@@ -44,6 +44,8 @@ struct Write {
 enum Fault {
     None,
     Crash,
+    /// The master has forgotten the errors of its clock by then.
+    LateCrash,
     /// The slot moves, and comes back to the node's next process.
     Restart,
     /// The master is wrongly declared dead.
@@ -176,6 +178,10 @@ impl Scene<'_> {
                 });
             }
             Fault::Crash => self.world.kill(master),
+            Fault::LateCrash => {
+                self.world.run_for(SECOND * 125);
+                self.world.kill(master)
+            }
             Fault::Restart => self.world.stop(master),
             Fault::Pause => self.world.pause(master, Step::Receive, SECOND),
         }
@@ -417,13 +423,14 @@ fn master_hides_a_pause_before(world: &mut World, (fault, is_trade): (Fault, boo
 }
 
 pub fn master_hides_a_pause_and_crashes(world: &mut World) {
-    master_hides_a_pause_before(world, (Fault::Crash, false), "SET KEY new");
+    master_hides_a_pause_before(world, (Fault::LateCrash, false), "SET KEY new");
 }
 
 #[test]
 fn a_direct_write_is_safe_although_its_master_had_just_hidden_a_pause_and_then_fails() {
     play_with(without_pulses, master_hides_a_pause_and_crashes);
     for (faults, newer) in [
+        ((Fault::Crash, false), "SET KEY new"),
         ((Fault::Restart, false), "INCR KEY"),
         ((Fault::Flood, false), "SET KEY new"),
         ((Fault::Crash, false), "DEL KEY"),
