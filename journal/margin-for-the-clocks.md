@@ -50,7 +50,17 @@ Three more assumptions stand behind the margin.
 
 ## What it costs
 
-MEASURED
+A direct `SET` was confirmed, and after a gap another client left an unread `SET` of that key at a stalled proxy. The table has how many of 40 such writes gave way.
+That was one run each, of six nodes on loopback that were 4 s old, on two to four cores of a machine with a load of about 100. "Now" is a development build from before the first two of the wrong guesses below were mended, which can only have widened the margin.
+
+| gap in ms | 0 | 0.5 | 1 | 2 | 5 | 15 | 30 |
+|---|---|---|---|---|---|---|---|
+| release 0.6.0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| now | 9 | 26 | 2 | 0 | 0 | 0 | 0 |
+| release 0.6.0, and the master crashes | 10 | 20 | 0 | 0 | 0 | 0 | 0 |
+| now, and the master crashes | 40 | 40 | 39 | 40 | 19 | 0 | 0 |
+
+So an unread write that follows another door's straight away can now be left out with no fault but a stalled proxy. A client that waits for its reply loses only a round trip. We did not measure how that slows a key that two doors write all the time.
 
 A margin would have made a repeat late again for the very rival that it was refused for. So a master remembers when it refused a write whose keys it keeps, and that repeat goes by this time with no margin.
 A client's own earlier write of a key is no rival within the margin, or a closed client's pipeline would lose writes whenever its node took over a slot.

@@ -102,6 +102,8 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [first-era-from-a-few](first-era-from-a-few.md): A new cluster took its date from one wrong clock
 - [leap-after-the-jurors](leap-after-the-jurors.md): A master's leap after its jurors' answer ended a lifetime early
 - [minority-sets-the-pace](minority-sets-the-pace.md): A minority of fast clocks took the date ahead while right machines were down
+- [given-up-three-ways](given-up-three-ways.md): Clients that had hardly waited were taken to have given up
+- [hidden-pause-keeps-client](hidden-pause-keeps-client.md): A hidden pause kept a client present that had left
 - [convoy-word](convoy-word.md): A script ran six times if its own error began with `CONVOY`
 - [comma-in-a-time](comma-in-a-time.md): `60,000ms` was read as 60 ms
 - [large-trade-never-ends](large-trade-never-ends.md): A large request across slots never ended on a busy machine
@@ -115,6 +117,8 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [message-copied-for-each](message-copied-for-each.md): One message took a proxy to 28 times its limit on memory
 - [probation-starts-again](probation-starts-again.md): The day before the feature level rises began again with each coordinator
 - [stall-leaps-the-time](stall-leaps-the-time.md): A coordinator's stall set the cluster's time ahead by seconds
+- [stale-offset-leads](stale-offset-leads.md): A door's dates ran ahead with its crystal
+- [step-reverses-closes](step-reverses-closes.md): A step of the wall clock reversed two closes
 - [stranger-holds-writes](stranger-holds-writes.md): Wrong logins slowed every write at a proxy
 - [abandoned-head-kept](abandoned-head-kept.md): A backup whose disk had hung kept the file of an empty head
 - [stale-follower-wipes-cluster](stale-follower-wipes-cluster.md): A `follow` that had stalled through a switch wiped the cluster
@@ -264,6 +268,10 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [old-member-votes-at-once](old-member-votes-at-once.md): A member with an old disk could vote before coordinators had begun to doubt the store
 - [old-node-cannot-settle](old-node-cannot-settle.md): During an upgrade, a write that was sent again got `-INDOUBT` in place of its error
 - [old-snapshot-is-torn](old-snapshot-is-torn.md): Release 0.3.0 took torn snapshots of a cluster at level 7
+- [keys-in-doubt](keys-in-doubt.md): The keys of a trade whose verdict was lost expired, were counted and listed, and could be released
+- [ended-scars-forget](ended-scars-forget.md): After `torn`, a lost verdict passed for an abort, and a lost receipt for a request that had not run
+- [snapshot-before-the-doubt](snapshot-before-the-doubt.md): A snapshot just after `accept-loss` could take a confirmed trade for aborted
+- [advice-after-a-loss](advice-after-a-loss.md): `restore` and `accept-loss` said the wrong thing about a loss
 - [once-after-a-loss](once-after-a-loss.md): After `accept-loss`, a request within `ONCE` could run twice, and a deleted key could return
 - [once-answered-without-receipt](once-answered-without-receipt.md): The proxy answered a client's `ONCE` without its receipt
 - [once-stray-given-up](once-stray-given-up.md): The proxy gave up a client's `ONCE` after one broken link
@@ -405,12 +413,14 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [urgent-byte](urgent-byte.md): The proxy's byte of urgent data corrupted replies, or lost them
 - [vacated-log-short-of-copies](vacated-log-short-of-copies.md): A log that was ended to find an heir had only two copies, so two more failures lost saved writes
 - [wait-confirms-unsaved-write](wait-confirms-unsaved-write.md): At the proxy, `WAIT` confirmed a write that was not saved
+- [watch-after-info](watch-after-info.md): go-redis 8 reported success for a transaction that never ran
 - [watch-keeps-login](watch-keeps-login.md): At the proxy, a watched transaction ran under an earlier login and protocol
 - [watch-refused](watch-refused.md): A transaction ran unguarded after a `WATCH` that got `-CROSSSLOT` or was too large
 - [watched-keys-kill](watched-keys-kill.md): A wide MSET got masters declared dead while many other keys were watched
 - [wide-transaction-kills](wide-transaction-kills.md): One wide transaction got masters declared dead
 - [write-after-newer-flush](write-after-newer-flush.md): An abandoned write runs after a newer flush
 - [write-without-effect](write-without-effect.md): A write that found nothing to change overtook a closed client's
+- [writes-without-a-date](writes-without-a-date.md): Writes went without a date, and the Rust client's dates could lead
 - [wrong-passwords](wrong-passwords.md): Wrong passwords were neither slowed nor logged
 
 ## Every report against 0.4.0

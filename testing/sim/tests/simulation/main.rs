@@ -74,6 +74,7 @@ mod trades;
 mod trust;
 mod unproven;
 mod upgrades;
+mod verdicts;
 mod walks;
 mod witnesses;
 mod woken;

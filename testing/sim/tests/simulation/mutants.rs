@@ -6,7 +6,7 @@ use crate::{
     circles, clocks, commits, convoys, cuts, dates, ends, events, exits, functions, handovers,
     hidden_pauses, jobs, juries, late, limits, losses, messages, old_stores, on_demand, pulses,
     racks, room, salvage, scars, second_ends, side_ports, steady_time, stranded, torn, trades,
-    witnesses, woken,
+    verdicts, witnesses, woken,
 };
 use scatterback_probes::Mutant;
 use scatterback_sim::{Failure, Promise, Setup, Sweep, World, run_seed};
@@ -49,6 +49,13 @@ fn script(mutant: Mutant) -> Option<Script> {
         LostScarIsForgotten => return Some((scars::setup, scars::scar_is_lost)),
         TidyUnderScar => return Some((scars::setup, scars::decision_is_lost)),
         LostVerdictIsAbort => return Some((scars::setup, scars::verdict_is_lost)),
+        LostVerdictLeavesNoScar => return Some((verdicts::setup, verdicts::keys_are_in_doubt)),
+        EndedScarSparesReceipts => {
+            return Some((scars::setup, scars::fast_clock_asks_after_the_ending));
+        }
+        EndedScarSparesVerdicts => {
+            return Some((verdicts::setup, verdicts::home_ends_its_scars_first));
+        }
         LostReceiptIsAbsent => {
             return Some((scars::setup, scars::receipt_from_a_fast_clock_is_lost));
         }
@@ -471,6 +478,7 @@ fn script(mutant: Mutant) -> Option<Script> {
                 late::a_client_goes_on_without_its_reply,
             ));
         }
+        WaitLastsUntilNoticed => return Some((late::patient, late::master_stalls_before_a_close)),
         PopWithoutLook => late::waiter_is_left_by_a_silent_proxy,
         RemovalPassesWaiter => late::waiter_returns_from_a_paused_proxy,
         OvertakeRefused => late::pipeline_meets_a_slow_replay,
