@@ -16,6 +16,7 @@ mod scars;
 mod steady;
 mod switches;
 mod trades;
+mod unlisted;
 mod verdicts;
 mod waiters;
 mod will;
