@@ -8,6 +8,6 @@
 
 **Cause.** Commands had the time in milliseconds. A finer clock would not have been enough, since a turn reads it once and runs hundreds of scripts.
 
-**Fix.** Each turn begins at the steady time's microsecond, and a request that was shown it moves it on by one. A job takes one when it starts. A script that keeps its time through reruns keeps its microsecond too, or it would never find the keys that it names after it.
+**Fix.** Each turn begins at the steady time's microsecond, and a request that was shown it moves it on by one. So does each further command of a transaction or batch. Our first fix left that out, and the script still failed, because the proxy sends a pipeline's scripts as one request. A job takes one when it starts. A script that keeps its time through reruns keeps its microsecond too, or it would never find the keys that it names after it.
 
 **Test.** `no_two_requests_are_shown_the_same_microsecond`. One script in `a_long_script_sees_no_time_before_the_write_of_a_key_that_it_comes_to_late` divided the microseconds by 1,000, and now rounds that down.

@@ -237,7 +237,7 @@ impl<'a> Request<'a> {
             self.confirm(slot)?;
         }
         let mut call = self.call(slot, final_above);
-        let (slot_if_any, slot) = (slot, slot.unwrap_or_default());
+        let (slot_if_any, slot, first_micros) = (slot, slot.unwrap_or_default(), call.keys.micros);
         // Writing adds work without checking the limit, so that is checked once more at the end.
         let result = body(&mut call).and_then(|result| call.keys.charge(0).map(|()| result));
         let result = result.and_then(|result| {
@@ -251,8 +251,9 @@ impl<'a> Request<'a> {
         self.tally.work += effects.work;
         self.tally.has_used_time |= has_used_time;
         if let Some(micros) = micros {
-            (self.tally.micros, self.shared.time_us) =
-                (micros, self.shared.time_us.saturating_add(1));
+            let used_us = u64::from(micros.saturating_sub(first_micros)) + 1;
+            self.shared.time_us = self.shared.time_us.saturating_add(used_us);
+            self.tally.micros = first_micros;
         }
         if has_used_time && !self.host.knows_time() {
             return Err(try_again(TIME_UNKNOWN));

@@ -85,7 +85,7 @@ pub struct View<'a: 'log, 'log> {
     pub expiry_ms: u64,
     /// `TIME` shows so many microseconds more than the request's time.
     pub micros: u16,
-    /// It has, so the next request gets a later one.
+    /// It has, so the next command gets a later one.
     pub has_used_micros: bool,
     /// The latest time that it has taken for past.
     passed_ms: Cell<u64>,
@@ -342,6 +342,7 @@ impl<'a, 'log> View<'a, 'log> {
 
     /// To be called between the commands of a batch.
     pub fn begin_command(&mut self) {
+        self.micros = self.micros.saturating_add(self.has_used_micros.into());
         if let Togetherness::Unneeded(written) = &mut self.togetherness {
             *written = None;
         }

@@ -271,6 +271,14 @@ fn no_two_requests_are_shown_the_same_microsecond() {
     rig.send_bytes(1, &encode(&["EVAL", script, "1", "calls"]).repeat(50));
     rig.save();
     assert_eq!(rig.read(1), [":1"; 50].join(" "));
+    // The proxy sends a pipeline's scripts as one request.
+    let calls = encode(&["EVAL", script, "1", "calls"]).repeat(5);
+    rig.send_bytes(
+        1,
+        &[&b"MULTI\r\n"[..], &calls, b"EXEC\r\n"].concat().repeat(2),
+    );
+    rig.save();
+    assert_eq!(rig.ask("ZCARD calls"), ":60");
     rig.wait_ms(1);
     rig.clock.now = rig.clock.now + Duration::from_micros(250);
     let time = rig.ask("TIME");
