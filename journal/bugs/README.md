@@ -126,6 +126,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [stall-leaps-the-time](stall-leaps-the-time.md): A coordinator's stall set the cluster's time ahead by seconds
 - [stale-offset-leads](stale-offset-leads.md): A door's dates ran ahead with its crystal
 - [step-reverses-closes](step-reverses-closes.md): A step of the wall clock reversed two closes
+- [correction-ages-a-write](correction-ages-a-write.md): A correction of a door's clock made a write seem older
 - [stranger-holds-writes](stranger-holds-writes.md): Wrong logins slowed every write at a proxy
 - [abandoned-head-kept](abandoned-head-kept.md): A backup whose disk had hung kept the file of an empty head
 - [stale-follower-wipes-cluster](stale-follower-wipes-cluster.md): A `follow` that had stalled through a switch wiped the cluster

@@ -12,3 +12,4 @@
 | two tests of the door's clock, of a step back and of a hidden pause | Each stretch has one more reading. | After a single one, the clock now runs slow. |
 | `a_small_step_of_the_wall_clock_reverses_two_closes` | It is now `limit_a_step_back_within_two_ticks_can_reverse_two_closes`, beside the restored test of steps of 15 ms. That one gives the ticks an error of 8 ms, where it gave them none. | [The bug](../bugs/step-reverses-closes.md) |
 | `so_is_a_nameless_client_that_greets_as_go_redis_does` | After a bare `info` it expects `-CLUSTERDOWN`, where it expected `-MOVED`. | That was [the bug](../bugs/watch-after-info.md). |
+| `a_hidden_pause_adds_nothing_to_the_age_of_a_write` | It expects the exact ages, where it expected small corrections to add to them. | That was [a bug](../bugs/correction-ages-a-write.md). |

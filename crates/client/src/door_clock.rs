@@ -156,16 +156,22 @@ impl<N: Clone + PartialEq> DoorClock<N> {
         earlier(span.at(own), spans.of(Time::NEVER).fallen - span.fallen)
     }
 
-    /// The time `now`, as if it had not leapt `since` then. A master takes a write's age from this. One from before
-    /// a leap may be of the end of a hidden pause, and must count from then.
+    /// The time `now`, as if no correction had moved it forward `since` then. A master takes a write's age from this.
+    /// A correction shows that the write's date was too early, and not that the write has waited.
     #[inline]
-    pub fn counting_on(&self, since: Time, now: Time) -> Time {
+    fn counting_on(&self, since: Time, now: Time) -> Time {
         let spans = self.read();
-        let last = spans.of(now);
-        match last.from <= since {
-            true => last.at(now),
-            false => earlier(last.at(now), last.leapt - spans.of(since).leapt),
+        let (first, last) = (spans.of(since), spans.of(now));
+        if last.from <= since {
+            return last.at(now);
         }
+        let waited = (now - since).mul_f64(1.0 - first.gain.min(last.gain));
+        last.at(now).min(first.at(since) + waited)
+    }
+
+    /// The sum of all corrections so far that no drift explains.
+    pub fn leapt(&self) -> Duration {
+        (self.read().all.back()).map_or(Duration::ZERO, |it| it.leapt)
     }
 
     /// By how much it may be behind the nodes that it follows.
@@ -352,8 +358,23 @@ mod tests {
                 .change()
                 .correct(offset * MS as i64, Duration::ZERO, ms(from));
         }
-        let sent = [1100, 1600].map(|it| clock.counting_on(ms(it), ms(2000)));
-        assert_eq!(sent, [ms(2003), ms(2503)]);
+        let age = |since| clock.counting_on(ms(since), ms(2000)) - clock.at(ms(since));
+        assert_eq!([1100, 1600].map(age), [900, 400].map(Duration::from_millis));
+    }
+
+    /// It has heard nothing for a while, and a reading comes between two attempts at one write.
+    #[test]
+    fn nor_does_a_small_correction() {
+        let (clock, ms) = (DoorClock::new(1), |it| Time(it * MS));
+        clock.change().correct(0, Duration::ZERO, ms(1000));
+        let own = Stamp {
+            sent: ms(1514),
+            ..Stamp::fresh(ms(1512), 1 << 63)
+        };
+        clock.change().correct(0, Duration::ZERO, ms(1513));
+        let stamp = clock.translate(own);
+        assert_eq!(stamp.date, ms(1504));
+        assert_eq!(stamp.sent - stamp.date, own.sent - own.date);
     }
 
     #[test]

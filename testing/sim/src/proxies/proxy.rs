@@ -269,7 +269,7 @@ impl Proxy {
             ledger.note_offset(self.index, steady.0.wrapping_sub(now.0));
             // Dates from before the clock has gone back say nothing.
             self.has_met_gap |= steady + GRACE < std::mem::replace(&mut self.last_steady, steady);
-            let leapt = steady - around.clock.counting_on(Time(0), around.time());
+            let leapt = around.clock.leapt();
             let step = leapt.saturating_sub(std::mem::replace(&mut self.leapt, leapt));
             self.unmended = self.unmended.saturating_sub(step);
         }
