@@ -77,3 +77,7 @@ Each append is ten bytes longer. Heirs allow for other clocks only from feature 
 [The model](../testing/model/src/margin.rs) has 5.9 million states, and a counterexample for each of four flaws and for the stated limit. The simulator's ledger [no longer excuses](changed-fault-tests/margin-for-the-clocks.md) any undone write for the clocks.
 The scenes are `a_direct_write_is_safe_although_its_masters_crystal_is_slow` with the mutant `NoMargin`, and `and_although_it_has_hidden_a_pause_with_its_jurors_and_then_fails` with `HeirTrustsDates`.
 `limit_a_pause_that_jurors_share_and_as_long_a_delay_of_the_older_write_undo_a_confirmed_one` has the second history.
+
+## A tie that never ended
+
+The full test run found two of the port's tests spinning. A tie goes to the write that has run, and on their frozen clock a repeat tied with its rival again for ever. A repeat's client was seen after that rival had run, so it now loses no tie.

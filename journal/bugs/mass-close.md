@@ -15,3 +15,6 @@
 **The cost.** Writes still wait for the whole crowd, as they did. Reads and the node's other duties now go on meanwhile.
 
 **The test** is `a_crowd_that_closes_together_is_told_in_slices_and_before_a_later_write`, with 400 and 4,000 clients.
+
+**What the fix broke.** An independent test of it lost 13 to 17 jobs in each round of 9,000 closes. The rule for unaccepted connections waits only 20 ms, after which a push served a blocked client whose close had yet to be told.
+An unaccepted client cannot be blocked, so we had taken over a limit that did not fit. Writes now wait for noticed hang-ups without one. The test is `a_push_waits_for_a_crowds_hang_ups_however_long_they_take_to_tell`.

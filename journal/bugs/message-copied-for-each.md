@@ -14,3 +14,13 @@ Sharing alone is not enough: evicting one of many slow subscribers then frees no
 **The cost.** A shared message leaves in a write of its own. Shorter ones are copied so that many can share a write. We chose the 4 KiB by estimate, and did not time it.
 
 **The tests** are `a_large_message_is_in_memory_once_however_many_subscribers_have_yet_to_read_it` and `subscribers_that_do_not_read_are_closed_before_their_messages_pass_the_limit`.
+
+**What the fix broke.** An independent test of it found three faults in the account.
+
+| what it saw | cause | now |
+|---|---|---|
+| With 20 stalled subscribers, the publisher and other clients hung. | One eviction freed nothing, and those who waited for memory caused no further one. | All who are at least half as far behind go together. |
+| Idle subscribers were closed while another's subscription was pending. | Its waiting messages counted as nobody's. | They count as its own. The proxy's rig did not hold a subscription pending for us, so this has no test in the repository. |
+| A proxy with 32 MiB took 428. | A subscriber's place in line for a shared message was not counted. | It counts 64 bytes. |
+
+The tests are `once_one_of_them_is_closed_the_memory_is_free_for_other_clients` and `each_subscribers_place_in_line_for_a_shared_message_is_counted`.

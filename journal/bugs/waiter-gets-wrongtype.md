@@ -33,3 +33,5 @@ If the master dies before its notice has left, the client still gets `-WRONGTYPE
 The proxy and the heir see the same, and the error is right for both, since a command may take effect at any instant before its reply.
 
 **The tests** are `after_a_failover_a_waiter_gets_wrongtype_only_if_it_had_never_blocked` and `a_proxy_that_asks_is_told_of_a_block_once_what_that_shows_is_saved_and_confirmed`.
+
+We first dropped the guess from 2 s at every level. An independent test then got `-WRONGTYPE` after a failover at level 11, where no node gives notice, so the guess stays below level 12.

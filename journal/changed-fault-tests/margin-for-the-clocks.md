@@ -10,3 +10,11 @@ These go with [margin-for-the-clocks.md](../margin-for-the-clocks.md). Nobody bu
 | The model of late writes | It searched every eleventh scene. | It searches all, and a second model has clocks that differ. | Stricter. |
 
 The port's rig still moves its clock by microseconds between requests, as real clocks do. `of_two_writes_with_one_date_the_confirmed_one_stays` has the equal dates that this avoids.
+
+## A second reading
+
+A reader who wrote none of this found the ledger's check for undone writes and the model stricter. The scene of `DatesNeverLag` is as strict, and so are two changes that came with [the two bounds](../two-bounds.md): the mutant `KeepOwnTime` also drops the bounds, and a script in `trade_progress.rs` rounds `TIME` down.
+
+**The check for left-out writes is weaker than we said.** `margin_of` takes any node's margin at any time, and has no bound while a clock is unplaced. It should take that of the write's master, at the write's dates. That is not mended.
+
+The two histories of a shared pause hold if the master hears no unpaused node meanwhile. The `limit_` test plays only the second.

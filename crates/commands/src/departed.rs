@@ -37,6 +37,8 @@ pub struct Departed {
     date: Option<(ClientId, Time)>,
     /// Clients that have yet to be accepted may get any number above this.
     told_until: Option<u64>,
+    /// Some hang-ups from after this have been noticed, and are about to be told.
+    noticed_after: Option<u64>,
     next_number: u64,
     /// Each other client's input up to this offset had arrived before that number was given out.
     numbered: BTreeMap<ClientId, (usize, u64)>,
@@ -254,6 +256,11 @@ impl Departed {
         first.map_or(Time::NEVER, |it| it.0)
     }
 
+    pub fn set_noticed_after(&mut self, after: Time) {
+        let after = (after != Time::NEVER).then_some(after.0);
+        self.has_moved |= std::mem::replace(&mut self.noticed_after, after) != after;
+    }
+
     /// When a write with this number stops waiting for what is not known.
     pub fn patience_ends(&self, number: u64) -> Time {
         (self.places.get(&number)).map_or(Time(number), |it| it.joined_at) + GRACE
@@ -272,9 +279,10 @@ impl Departed {
         }
         let first_on = |subject| self.claims.range((subject, 0)..(subject, number)).next();
         let slot = wanted.slot();
-        if now < self.patience_ends(number)
-            && (self.told_until.is_some_and(|it| it < number)
-                || first_on(ANY).or(first_on((slot, None))).is_some())
+        if self.noticed_after.is_some_and(|it| it < number)
+            || now < self.patience_ends(number)
+                && (self.told_until.is_some_and(|it| it < number)
+                    || first_on(ANY).or(first_on((slot, None))).is_some())
         {
             return Some(Cause::Departed);
         }

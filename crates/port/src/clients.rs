@@ -787,6 +787,11 @@ impl ClientPort for Clients {
         self.has_news |= self.shared.departed.has_moved();
     }
 
+    fn set_hang_ups_noticed_after(&mut self, after: Time) {
+        self.shared.departed.set_noticed_after(after);
+        self.has_news |= self.shared.departed.has_moved();
+    }
+
     /// A proxy resets a link in order to stop its requests.
     fn runs_after_reset(&self, client: ClientId) -> bool {
         (self.connections.get(client)).is_some_and(|it| !it.session.no_hold)

@@ -305,7 +305,11 @@ impl Connection {
                         let (departed, client) =
                             (&mut context.shared.departed, self.session.origin.client);
                         let number = departed.number(client, self.input.ends(), now);
-                        until = until.min(departed.patience_ends(number));
+                        // After that it waits only for hang-ups that are about to be told.
+                        let patience_ends = departed.patience_ends(number);
+                        if now < patience_ends {
+                            until = until.min(patience_ends);
+                        }
                     }
                     self.session.front.began.get_or_insert(now);
                     return Some(Step::Held(Hold {

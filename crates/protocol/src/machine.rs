@@ -137,6 +137,10 @@ pub trait ClientPort {
     /// [`Time::NEVER`] at first, and whenever nothing waits.
     fn set_hang_ups_told_until(&mut self, until: Time);
 
+    /// Some of those from after this time have been noticed, and the next turns will tell them. Later writes wait
+    /// for that however long it takes, since such a client may be blocked for the element that one of them pushes.
+    fn set_hang_ups_noticed_after(&mut self, after: Time);
+
     /// For a client whose connection is broken: whether the rest of its input is to run all the same.
     fn runs_after_reset(&self, client: ClientId) -> bool;
 

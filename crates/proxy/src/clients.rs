@@ -257,7 +257,18 @@ impl Clients {
 
     fn evict(&self, id: Option<u64>) {
         let client = id.and_then(|it| self.by_id.borrow().get(&it)?.upgrade());
-        client.inspect(|it| it.evict());
+        if let Some(client) = client {
+            client.evict();
+            // What it shares is freed only once all who are about as far behind have gone.
+            let shared = client.shared_bytes.get();
+            if shared > client.bytes() / 2 {
+                let is_behind = |it: &&Rc<Client>| it.shared_bytes.get() > shared / 2;
+                self.all()
+                    .iter()
+                    .filter(is_behind)
+                    .for_each(|it| it.evict());
+            }
+        }
         self.common.memory.is_evicting.store(false, SeqCst);
     }
 }
@@ -340,7 +351,7 @@ impl Client {
         let lingering = || match (self.has_departed.get(), self.killed.is_set()) {
             (false, _) => 0,
             (true, false) => self.request_bytes(),
-            (true, true) => self.bytes() - self.shared_bytes.get(),
+            (true, true) => self.bytes(),
         };
         let (before, result) = (lingering(), change());
         if self.has_departed.get() {
@@ -361,7 +372,7 @@ impl Client {
 
     pub fn adjust_shares(&self, before: usize, after: usize) {
         self.shared_bytes.update(|it| it + after - before);
-        (self.guest.bytes).store(self.bytes() + after - before, Relaxed);
+        self.change(|| (self.guest.bytes).store(self.bytes() + after - before, Relaxed));
     }
 
     /// Evictions take one client at a time, which one message to many can outrun. Beyond that slack, this one is
@@ -416,6 +427,10 @@ impl Charge {
 
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    pub fn client(&self) -> &Client {
+        &self.client
     }
 
     pub fn set(&mut self, bytes: usize) {

@@ -1,7 +1,10 @@
 //! A published message, which is in memory once however many subscribers have yet to read it.
 
-use crate::clients::{Client, Clients};
+use crate::clients::{Charge, Client, Clients};
 use std::rc::Rc;
+
+/// A share's place in a queue that may have twice the room.
+const SHARE_BYTES: usize = 64;
 
 /// It counts once towards all clients' memory.
 pub struct Message {
@@ -12,7 +15,7 @@ pub struct Message {
 /// It counts fully as this client's when one is chosen for eviction.
 pub struct Share {
     message: Rc<Message>,
-    client: Rc<Client>,
+    charge: Charge,
 }
 
 impl Message {
@@ -36,8 +39,12 @@ impl Drop for Message {
 impl Share {
     pub fn new(message: &Rc<Message>, client: &Rc<Client>) -> Share {
         client.adjust_shares(0, message.bytes.len());
-        let (message, client) = (message.clone(), client.clone());
-        Share { message, client }
+        let (message, charge) = (message.clone(), Charge::new(client, SHARE_BYTES));
+        Share { message, charge }
+    }
+
+    pub fn message(&self) -> &Rc<Message> {
+        &self.message
     }
 
     pub fn bytes(&self) -> &[u8] {
@@ -47,6 +54,8 @@ impl Share {
 
 impl Drop for Share {
     fn drop(&mut self) {
-        self.client.adjust_shares(self.message.bytes.len(), 0);
+        self.charge
+            .client()
+            .adjust_shares(self.message.bytes.len(), 0);
     }
 }

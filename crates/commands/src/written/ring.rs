@@ -76,11 +76,12 @@ impl Deed {
     pub fn follows(&self, timed: &Timed) -> bool {
         let (stamp, since) = (&timed.stamp, timed.since);
         let is_same_door = door_of(self.writer) == door_of(stamp.writer);
+        let is_first_attempt = stamp.seen <= stamp.date && !stamp.is_repeat;
         match stamp.undated {
             _ if self.writer == stamp.writer => false,
             None if is_same_door && self.date != Time::NEVER => self.date > stamp.seen,
             // A tie goes to the write that has run. But a repeat may name the very time of its refusal.
-            None if self.at == since && stamp.seen <= stamp.date && !timed.is_before_clock => true,
+            None if self.at == since && is_first_attempt && !timed.is_before_clock => true,
             // This node's own clock dates both.
             None if door_of(stamp.writer) == 0 => self.at > since,
             None => self.at > since || self.steady > timed.steady(since),

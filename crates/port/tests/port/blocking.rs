@@ -783,6 +783,26 @@ fn a_proxy_that_asks_is_told_of_a_block_once_what_that_shows_is_saved_and_confir
 }
 
 #[test]
+fn a_push_waits_for_a_crowds_hang_ups_however_long_they_take_to_tell() {
+    let mut rig = Rig::new();
+    rig.send(1, "BLPOP q 0");
+    let tell = |rig: &mut Rig, until| {
+        rig.clients.set_hang_ups_noticed_after(until);
+        rig.clients.set_hang_ups_told_until(until);
+    };
+    let closed_at = rig.clock.now;
+    tell(&mut rig, closed_at);
+    rig.wait_ms(1);
+    rig.send(2, "RPUSH q job");
+    rig.wait_ms(300);
+    rig.hang_up(1, false);
+    tell(&mut rig, Time::NEVER);
+    rig.wait_ms(1);
+    rig.save();
+    assert_eq!([rig.read(2), rig.ask("LLEN q")], [":1", ":1"]);
+}
+
+#[test]
 fn a_brief_wait_costs_no_notice() {
     let mut rig = Rig::new();
     rig.send(1, "CLIENT WAITER 0 0 0 NOTICE;BLPOP q 0.005");

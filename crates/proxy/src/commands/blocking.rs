@@ -12,6 +12,7 @@ use crate::replies::{unexpected, unless_error};
 use crate::request::{Body, Kind, Origin, Request};
 use scatterback_client::routing::{BEFORE_ALL_IDS, Losses, SLICE, open_stream_ends};
 use scatterback_client::{Command, Error};
+use scatterback_protocol::FeatureLevel;
 use scatterback_protocol::stamp::reading_in;
 use scatterback_resp::frames;
 use scatterback_resp::slot::Slot;
@@ -159,7 +160,11 @@ impl Blocking {
                     return attempts.confirm(&request, reply).await.map(Some);
                 }
                 Err(error) => {
-                    self.has_blocked |= private.link.take_notice();
+                    // Below level 12 no node gives notice, and only the time shows it.
+                    self.has_blocked |= private.link.take_notice()
+                        || !cluster.home.has_reached(FeatureLevel::RELEASE_0_7)
+                            && private.link.was_connected()
+                            && wait.min(began.elapsed()) >= INNOCENT_AFTER;
                     last_link = Some(private);
                     attempts.note_loss(&error, node);
                     // The node has turned it away since the proxy stood still, which may have used up its time.

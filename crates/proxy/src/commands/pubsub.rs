@@ -13,7 +13,7 @@ use crate::last_message::await_all_told;
 use crate::link::{Dial, Link, encode_all};
 use crate::machine::{Link as _, Routes};
 use crate::map::Node;
-use crate::message::Message;
+use crate::message::{Message, Share};
 use crate::pipeline::Pipeline;
 use crate::replies::{self, unless_error};
 use crate::request::{Attempts, Origin};
@@ -75,7 +75,7 @@ struct Listener {
     pipeline: Rc<Pipeline>,
     resp3: bool,
     /// Until its subscription is confirmed, the messages that are to follow that.
-    early: Option<Vec<Rc<Message>>>,
+    early: Option<Vec<Share>>,
 }
 
 /// One client's subscriptions.
@@ -395,9 +395,13 @@ impl Outside<Option<UserId>> for Driver<'_> {
                 let bytes = [&[b"*>"[form], count, b'\r', b'\n'], items].concat();
                 Message::new(&self.0.cluster.clients, bytes)
             });
+            let output = &listener.pipeline.host.output;
             match &mut listener.early {
-                None => listener.pipeline.host.output.deliver(message),
-                Some(early) => early.push(message.clone()),
+                None => output.deliver(message),
+                Some(early) if output.client().has_room_for(0) => {
+                    early.push(Share::new(message, output.client()))
+                }
+                Some(early) => *early = Vec::new(),
             }
         }
     }
@@ -542,7 +546,7 @@ impl Subscriptions {
                 count,
             );
             for message in listener.early.take().into_iter().flatten() {
-                self.pipeline.host.output.deliver(&message);
+                self.pipeline.host.output.deliver(message.message());
             }
         }
         has_all

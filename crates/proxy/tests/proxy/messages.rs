@@ -224,6 +224,11 @@ fn only_the_subscribers_that_have_missed_a_message_are_closed() {
 
 const MEMORY: usize = 4 << 20;
 
+fn message_of(bytes: usize) -> Vec<u8> {
+    let text = "x".repeat(bytes);
+    format!(">3\r\n+message\r\n+news\r\n${bytes}\r\n{text}\r\n").into()
+}
+
 /// None of the crowd reads meanwhile. Returns it, with the most memory that the proxy has held.
 fn publish_to_crowd(size: usize, messages: usize, bytes: usize) -> (Rig, Vec<Connection>, usize) {
     let rig = Rig::with(
@@ -234,12 +239,9 @@ fn publish_to_crowd(size: usize, messages: usize, bytes: usize) -> (Rig, Vec<Con
     let mut crowd = Vec::from_iter((0..size).map(|_| rig.connect()));
     (crowd.iter_mut()).for_each(|it| drop(it.ask("SUBSCRIBE news", 1)));
     let (feed, mut peak) = (rig.await_request("subscribe news", 0), 0);
-    let message = format!(
-        ">3\r\n+message\r\n+news\r\n${bytes}\r\n{}\r\n",
-        "x".repeat(bytes)
-    );
+    let message = message_of(bytes);
     for _ in 0..messages {
-        feed.write(message.as_bytes());
+        feed.write(&message);
         sleep(Duration::from_millis(20));
         peak = peak.max(rig.stats().buffer_bytes);
     }
@@ -263,6 +265,24 @@ fn a_large_message_is_in_memory_once_however_many_subscribers_have_yet_to_read_i
 fn subscribers_that_do_not_read_are_closed_before_their_messages_pass_the_limit() {
     let (rig, _crowd, peak) = publish_to_crowd(100, 40, 500_000);
     assert!(peak < MEMORY * 3 / 2 && rig.stats().evictions > 0, "{peak}");
+}
+
+/// Nothing more is published, so nothing else would evict the others that share the backlog.
+#[test]
+fn once_one_of_them_is_closed_the_memory_is_free_for_other_clients() {
+    let (rig, _crowd, _) = publish_to_crowd(20, 0, 0);
+    let feed = rig.await_request("subscribe news", 0);
+    while rig.stats().evictions == 0 {
+        feed.write(&message_of(100_000));
+        sleep(Duration::from_millis(20));
+    }
+    assert!(rig.stats().buffer_bytes < MEMORY / 2);
+}
+
+#[test]
+fn each_subscribers_place_in_line_for_a_shared_message_is_counted() {
+    let held = |size| publish_to_crowd(size, 1200, 4200).2;
+    assert!(held(40) > held(4) + 36 * 100 * 32);
 }
 
 #[test]

@@ -181,6 +181,7 @@ impl Clients {
                 false => self.look(key, before, port),
             }
         }
+        port.set_hang_ups_noticed_after(self.told_until());
         // Under TLS, nobody can send a request before being accepted.
         if self.listener.due() == Time::NEVER || self.tls.is_some() {
             self.accepted_until = self.noticed_until;

@@ -22,6 +22,7 @@ struct Record {
     seen: BTreeMap<u16, Time>,
     polled_at: Time,
     told_until: Time,
+    noticed_after: Time,
     looks: usize,
     /// None unless the test expects some.
     resets: Option<usize>,
@@ -85,6 +86,9 @@ impl ClientPort for Record {
     }
     fn set_hang_ups_told_until(&mut self, until: Time) {
         self.told_until = until;
+    }
+    fn set_hang_ups_noticed_after(&mut self, after: Time) {
+        self.noticed_after = after;
     }
     fn runs_after_reset(&self, _: ClientId) -> bool {
         self.runs_after_reset
@@ -495,6 +499,7 @@ fn a_crowd_that_closes_together_is_told_in_slices_and_before_a_later_write() {
         rig.clients.tell_of_poll(&mut rig.port);
         assert_eq!(rig.port.looks - earlier_looks, HANG_UPS_PER_TURN_MAX);
         assert!(rig.port.polled_at < closed_at && rig.port.told_until < closed_at);
+        assert!(rig.port.noticed_after < closed_at);
         rig.turn_until(|rig| rig.place_of((&new, Input)).is_some());
         assert!(
             crowd
