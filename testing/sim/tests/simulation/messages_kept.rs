@@ -469,6 +469,61 @@ fn a_message_too_long_for_its_receipt_closes_its_subscribers_only_if_they_have_m
     }
 }
 
+/// The two scripts share no key, and the first has had no answer. So their messages may come in either order.
+#[test]
+#[should_panic(expected = "one crash has closed the subscriber")]
+fn known_bug_one_crash_closes_a_subscriber_if_a_living_master_publishes_too() {
+    play_with(setup, |world| {
+        let (master, listener) = begin_with_script(world);
+        let placed = |it: String| Some((world.observer.owner(Slot::of(it.as_bytes()))?, it));
+        let mut keys = (0..).filter_map(|it| placed(format!("player{it}")));
+        let (living, key) = keys.find(|it| it.0 != master).unwrap();
+        let other = subscribe(world, living, "CLIENT ORDERED ON");
+        lose_scripts(world, master, (1, 0), false);
+        let script = "redis.call('PUBLISH', 'news', 0) return redis.call('INCR', KEYS[1])";
+        world.say_words(other, &["EVAL", script, "1", &key].map(str::as_bytes));
+        world.run_for(SECOND / 100);
+        let sender = send_script(world, "c1", 0);
+        expect_reply(world, sender, 1);
+        expect_reply(world, other, 1);
+        expect_to_stay(world, listener, 2);
+    });
+}
+
+#[test]
+#[should_panic(expected = "one crash has closed the subscriber")]
+fn known_bug_one_crash_closes_a_subscriber_of_a_message_over_64_kib() {
+    let roomy = |seed| Setup {
+        segment_bytes: 1 << 20,
+        memory_bytes: 32 << 20,
+        ..setup(seed)
+    };
+    for padding in [60_000, 70_000] {
+        play_with(roomy, |world| {
+            let (master, listener) = begin_with_script(world);
+            lose_scripts(world, master, (1, padding), false);
+            let sender = send_script(world, "c1", padding);
+            expect_reply(world, sender, 1);
+            if padding < 64 << 10 {
+                return expect_messages_of_any_text(world, listener, 1);
+            }
+            expect_to_stay(world, listener, 1);
+        });
+    }
+}
+
+fn expect_messages_of_any_text(world: &mut World, listener: usize, count: usize) {
+    world.run_for(SECOND);
+    let messages = world.heard(listener).iter().filter_map(Reply::message);
+    assert_eq!(messages.count(), count);
+}
+
+fn expect_to_stay(world: &mut World, listener: usize, messages: usize) {
+    let is_closed = world.run_until(SECOND, |it| it.was_hung_up_on(listener));
+    assert!(!is_closed, "one crash has closed the subscriber");
+    expect_messages_of_any_text(world, listener, messages);
+}
+
 #[test]
 fn a_transaction_across_slots_publishes_in_the_shard_of_each() {
     play_with(setup, |world| {
