@@ -1,3 +1,5 @@
+mod known_bugs;
+
 use super::*;
 use crate::Arrival;
 use crate::sys::tcp_info;
