@@ -11,6 +11,7 @@ use scatterback_resp::frames;
 use std::collections::HashSet;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::mpsc::{Sender, channel};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, UNIX_EPOCH};
 
 /// A client, its input, the time, and who takes the replies.
@@ -20,17 +21,24 @@ pub struct Port {
     requests: Sender<Errand>,
     clients: AtomicUsize,
     writes: AtomicUsize,
+    /// With so many bytes in its log, its memory is full.
+    pub bytes_max: Arc<OnceLock<usize>>,
 }
 
 impl Port {
     pub fn start(is_undated: bool) -> Port {
         let (port, requests) = channel::<Errand>();
+        let bytes_max = Arc::<OnceLock<usize>>::default();
+        let limit = bytes_max.clone();
         std::thread::spawn(move || {
             let (mut rig, mut open) = (None, HashSet::from([0]));
             for (client, bytes, now, answer) in requests {
                 let rig = rig.get_or_insert_with(rig::Rig::new);
                 if is_undated {
                     rig.host.map.as_mut().unwrap().feature_level = FeatureLevel::RELEASE_0_5;
+                }
+                if let Some(&bytes) = limit.get() {
+                    rig.host.log.set_grown_bytes_max(bytes as _);
                 }
                 rig.clock.wall_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
                 rig.clock.now = Time(0) + now;
@@ -55,6 +63,7 @@ impl Port {
             requests: port,
             clients: AtomicUsize::new(10),
             writes: AtomicUsize::new(0),
+            bytes_max,
         }
     }
 
