@@ -1,8 +1,10 @@
 //! Expected failures. Each sets the scene of a known issue, and ends by asserting the right behaviour.
 
 use crate::holding::{refuse_a_loader, restore};
-use crate::rig::{Rig, START_MS, encode};
+use crate::rig::{Rig, START_MS, assignment, encode, member};
+use scatterback_protocol::Slot;
 use scatterback_protocol::machine::{ClientId, ClientPort};
+use scatterback_protocol::map::MapChange;
 
 #[test]
 #[should_panic(expected = "the healthy key has waited for over a second")]
@@ -205,4 +207,47 @@ fn known_bug_a_readers_endless_script_keeps_writers_from_its_keys() {
     rig.wait_ms(2500);
     rig.save();
     assert!(rig.read(2) == "+OK", "the write is still waiting");
+}
+
+/// Node 2 is dead, and no coordinator says so. So many clients each pay from a key of its own there into the hot key
+/// `a`, and client 0 pays from a healthy one. All ask again at once. Returns how often that has paid in six seconds.
+fn payments_beside(stuck: usize) -> usize {
+    let mut rig = Rig::new();
+    let map = rig.host.map.as_mut().unwrap();
+    map.apply(MapChange::Member(member(2)));
+    map.apply(assignment(2, 0, 3000));
+    let home = Slot::of(b"a");
+    let pay = |from: &str| format!("ACROSS {home} JOINING EXEC 2 DECR {from} 2 INCR a");
+    let theirs = (0..stuck).map(|it| (4 + it, pay(&Slot::at(it).some_key().to_string())));
+    let requests = Vec::from_iter([(0, pay("b"))].into_iter().chain(theirs));
+    (4..4 + stuck).for_each(|it| rig.clients.open(ClientId(it)));
+    let mut payments = 0;
+    for tick in 0..3000 {
+        for (number, (client, request)) in requests.iter().enumerate().take(tick + 1) {
+            let reply = rig.read(*client);
+            let has_paid = *client == 0 && reply.starts_with("*2 :");
+            assert!(
+                has_paid || reply.is_empty() || reply.starts_with("-TRYAGAIN"),
+                "{reply}"
+            );
+            payments += usize::from(has_paid);
+            if number == tick || !reply.is_empty() {
+                rig.send(*client, request);
+            }
+        }
+        rig.wait_ms(2);
+        rig.save();
+    }
+    payments
+}
+
+#[test]
+#[should_panic(expected = "the healthy payments have nearly stopped")]
+fn known_bug_riders_that_wait_for_a_dead_master_stop_a_hot_key() {
+    let [beside_few, beside_many] = [4, 400].map(payments_beside);
+    assert!(beside_few > 1000, "{beside_few}");
+    assert!(
+        beside_many > beside_few / 20,
+        "the healthy payments have nearly stopped: {beside_many}, and not {beside_few}"
+    );
 }
