@@ -110,7 +110,7 @@ fn known_bug_a_ring_wakes_only_a_waiter_that_is_stuck() {
     );
 }
 
-/// The sessions take a quarter of the memory. Four proxies renew each once, with two seconds between them.
+/// The sessions take a quarter of the memory. Six proxies renew each once, with two seconds between them.
 #[test]
 #[should_panic(expected = "saved replies have filled the memory")]
 fn known_bug_saved_replies_fill_a_cluster_that_has_little_data() {
@@ -122,7 +122,7 @@ fn known_bug_saved_replies_fill_a_cluster_that_has_little_data() {
         for key in &keys {
             assert_eq!(loader.ask(&format!("SET {key} {value} EX 3600"), 1), "+OK");
         }
-        let (proxies, mut answers) = ([(); 4].map(|()| first.other_proxy()), String::new());
+        let (proxies, mut answers) = ([(); 6].map(|()| first.other_proxy()), String::new());
         for mut reader in proxies.iter().map(rig::Rig::connect) {
             (keys.iter()).for_each(|it| answers += &reader.ask(&renewal.replace('@', it), replies));
             sleep(Duration::from_secs(2));
