@@ -71,6 +71,8 @@ fn known_bug_a_proxy_that_hides_a_pause_before_it_first_has_the_time_dates_write
 #[test]
 #[should_panic(expected = "the second worker has timed out beside its job")]
 fn known_bug_a_ring_wakes_only_a_waiter_that_is_stuck() {
+    // Workers on different threads stand in different lines.
+    rig::SETTING.set(rig::Setting::Usual);
     let reply = |first_waits: bool| {
         let layout = rig::Layout {
             masters: 1,
@@ -95,7 +97,6 @@ fn known_bug_a_ring_wakes_only_a_waiter_that_is_stuck() {
         sleep(Duration::from_millis(500));
         lock.store(true, SeqCst);
         assert_eq!(rig.nodes.port.ask("ZADD shared 1 job"), ":1");
-        // Each of the proxy's threads has its own bell.
         let bells = rig.seen("CLIENT BELL ON").into_iter();
         (bells.filter(|it| it.command.contains("shared")))
             .for_each(|it| it.write(b">2\r\n$4\r\nbell\r\n$6\r\nshared\r\n"));
