@@ -6,6 +6,7 @@
 use scatterback_format::replica::{Header, Key};
 use scatterback_probes::Mutant;
 use scatterback_protocol::segment::{Custody, Replica, ReplicaState, SegmentInfo};
+use scatterback_protocol::stamp::LastWord;
 use scatterback_protocol::{COPIES, LogId, SegmentId, Time};
 use std::collections::BTreeMap;
 use std::ops::{Bound, Range, RangeInclusive};
@@ -31,6 +32,8 @@ pub struct Stored {
     wanted_at: u64,
     /// No lease that rests on this replica lasts longer.
     lease_until: Time,
+    /// What its master's clock last showed at the earliest, and when that came.
+    last_word: Option<(Time, Time)>,
     /// If this process opened it as a head and has since found it damaged: what it had confirmed.
     confirmed: Option<SegmentInfo>,
     /// This process began it as a head. If it is damaged, that was before any of it was confirmed.
@@ -106,6 +109,7 @@ impl Catalog {
             is_verified: true,
             wanted_at: self.stamp,
             lease_until: Time(0),
+            last_word: None,
             confirmed: None,
             was_never_held,
         };
@@ -121,6 +125,7 @@ impl Catalog {
             is_verified: false,
             wanted_at: 0,
             lease_until: now,
+            last_word: None,
             confirmed: None,
             was_never_held: false,
         };
@@ -175,6 +180,21 @@ impl Catalog {
         if let Some(stored) = self.files.get_mut(&key) {
             stored.file_bytes = stored.file_bytes.max(file_bytes);
         }
+    }
+
+    pub fn note_word(&mut self, key: Key, earliest: Time, now: Time) {
+        self.listed(key).last_word = Some((earliest, now));
+    }
+
+    pub fn last_word(&self, log: LogId, now: Time) -> Option<LastWord> {
+        LastWord::best(self.of_log(log).filter_map(|(key, it)| {
+            let ((earliest, at), segment) = (it.last_word?, key.segment);
+            Some(LastWord {
+                segment,
+                earliest,
+                ago: now - at,
+            })
+        }))
     }
 
     /// Records the end of the last lease that rests on a head (rule: wait-out-the-lease).
@@ -237,6 +257,13 @@ impl Catalog {
         unwanted.map(|(key, _)| key).collect()
     }
 
+    /// Those files of these segments that are of no use to a proof of their log's end.
+    pub fn side_copies(&self, log: LogId, segments: &[SegmentId]) -> Vec<Key> {
+        let files = segments.iter().flat_map(|&id| self.of_segment(log, id));
+        let copies = files.filter(|(_, it)| it.replica().is_some_and(Replica::is_side_copy));
+        copies.map(|(key, _)| key).collect()
+    }
+
     /// When the last lease that rests on one of this log's replicas ends.
     pub fn lease_until(&self, log: LogId) -> Option<Time> {
         self.of_log(log).map(|(_, it)| it.lease_until).max()
@@ -246,21 +273,10 @@ impl Catalog {
         self.files.len()
     }
 
-    /// The sizes of the files of the chosen logs, and of all others.
-    pub fn bytes_by(&self, is_chosen: impl Fn(LogId) -> bool) -> (u64, u64) {
-        let (mut chosen, mut others) = (0, 0);
-        for log in self.logs() {
-            let sum = if is_chosen(log) {
-                &mut chosen
-            } else {
-                &mut others
-            };
-            *sum += self
-                .of_log(log)
-                .map(|it| it.1.file_bytes as u64)
-                .sum::<u64>();
-        }
-        (chosen, others)
+    /// The size of each log's files.
+    pub fn bytes_by_log(&self) -> impl Iterator<Item = (LogId, u64)> {
+        let bytes = |log| self.of_log(log).map(|it| it.1.file_bytes as u64).sum();
+        self.logs().map(move |log| (log, bytes(log)))
     }
 
     pub fn get(&self, key: Key) -> Option<&Stored> {

@@ -77,8 +77,18 @@ fn key_work(key: &[u8]) -> usize {
 
 /// What is written lives for `'a`, and what is read only for `'log`, since appending may move it.
 pub struct View<'a: 'log, 'log> {
-    /// The time in milliseconds by which the whole request judges expiry.
+    /// The time of the whole request, in milliseconds.
     wall_ms: u64,
+    /// The most that the time can be, if that is more.
+    pub latest_ms: u64,
+    /// The time by which it judges expiry. That is the request's, or a little earlier.
+    pub expiry_ms: u64,
+    /// `TIME` shows so many microseconds more than the request's time.
+    pub micros: u16,
+    /// It has, so the next command gets a later one.
+    pub has_used_micros: bool,
+    /// The latest time that it has taken for past.
+    passed_ms: Cell<u64>,
     has_used_time: Cell<bool>,
     /// How often it has been given a write.
     puts: usize,
@@ -194,7 +204,7 @@ impl<'a, 'log> View<'a, 'log> {
         let mut it = View::of(source, home.slot, None, home.wall_ms, home.seed, home.arena);
         (it.may_tie, it.may_chunk, it.deadline) = (home.may_tie, home.may_chunk, home.deadline);
         (it.work_max, it.bytes_max, it.level) = (home.work_max, home.bytes_max, home.level);
-        it.calendar = home.calendar;
+        (it.calendar, it.latest_ms, it.micros) = (home.calendar, home.latest_ms, home.micros);
         it
     }
 
@@ -242,6 +252,11 @@ impl<'a, 'log> View<'a, 'log> {
         View {
             slot,
             wall_ms,
+            latest_ms: 0,
+            micros: 0,
+            has_used_micros: false,
+            expiry_ms: wall_ms,
+            passed_ms: Cell::new(0),
             has_used_time: Cell::new(false),
             puts: 0,
             seed,
@@ -327,6 +342,7 @@ impl<'a, 'log> View<'a, 'log> {
 
     /// To be called between the commands of a batch.
     pub fn begin_command(&mut self) {
+        self.micros = self.micros.saturating_add(self.has_used_micros.into());
         if let Togetherness::Unneeded(written) = &mut self.togetherness {
             *written = None;
         }
@@ -736,29 +752,6 @@ impl<'a, 'log> View<'a, 'log> {
             Source::Loan(loan) => loan.0.terms.assignment,
             Source::Borrowed(_) => None,
         }
-    }
-
-    /// Whether a key with this time of expiry has expired.
-    pub fn is_past(&self, expires_at_ms: Option<u64>) -> bool {
-        let is_past = expires_at_ms.is_some_and(|at| self.calendar.end_ms(at) <= self.wall_ms);
-        self.has_used_time.update(|it| it || is_past);
-        is_past
-    }
-
-    /// The deadline for a date that the client has named.
-    pub fn deadline_at(&self, date_ms: u64) -> u64 {
-        self.calendar.deadline_at(date_ms, self.wall_ms, self.level)
-    }
-
-    /// The time by which keys expire, in milliseconds.
-    pub fn now_ms(&self) -> u64 {
-        self.has_used_time.set(true);
-        self.wall_ms
-    }
-
-    /// The same where a wrong time does no harm.
-    pub fn rough_ms(&self) -> u64 {
-        self.wall_ms
     }
 
     /// The longest value that one entry of the log may have.

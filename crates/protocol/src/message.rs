@@ -73,7 +73,10 @@ impl Message {
                 ToMaster::MinOpenSegmentRaised { heard_inquiry, .. }
                 | ToMaster::Manifest { heard_inquiry, .. },
             )
-            | Message::Backup(ToBackup::Retired { heard_inquiry, .. }) => Some(heard_inquiry),
+            | Message::Backup(
+                ToBackup::Retired { heard_inquiry, .. }
+                | ToBackup::FreeUnlisted { heard_inquiry, .. },
+            ) => Some(heard_inquiry),
             _ => None,
         }
     }
@@ -166,6 +169,9 @@ pub enum ToNode {
         /// From the active coordinator: by how many millionths the steady time is to run fast.
         #[n(22)]
         pace_ppm: Option<i16>,
+        /// From the active coordinator: its own clock, for a [`Sighting`](crate::steady::Sighting).
+        #[n(23)]
+        clock: Option<(crate::steady::ClockId, u64)>,
     },
     /// The coordinator cannot reach this peer, and wants this node to probe it.
     #[n(2)]
@@ -356,6 +362,9 @@ pub enum ToMaster {
         /// It has saved no write that it ran in the last so much time (rule: no-late-writes).
         #[cbor(n(9), default)]
         silence: Duration,
+        /// It shows how far its dates may lag.
+        #[n(11)]
+        last_word: Option<crate::stamp::LastWord>,
     },
     /// A dead log's end cannot be found yet, for this reason.
     #[n(9)]
@@ -397,6 +406,9 @@ pub enum ToMaster {
         #[n(1)]
         time: Duration,
     },
+    /// The last room on the disks is for the heirs of this dead log. It needs feature level 12.
+    #[n(182)]
+    CopyFirst(#[n(0)] LogId),
     #[n(10)]
     Directory(#[n(0)] DirectoryRuns),
     #[n(11)]
@@ -527,6 +539,20 @@ pub enum ToBackup {
         #[n(2)]
         heard_inquiry: InquiryId,
     },
+    /// The dead log's recorded end does not list these side segments. It needs feature level 12.
+    #[n(182)]
+    FreeUnlisted {
+        #[n(0)]
+        log: LogId,
+        #[n(1)]
+        segments: Vec<SegmentId>,
+        /// That of a state of the store which has the end.
+        #[n(2)]
+        counter: u64,
+        /// See [`Message::heard_inquiry`].
+        #[n(3)]
+        heard_inquiry: InquiryId,
+    },
     /// Asks whether the backup's replica of this head begins with these bytes.
     #[n(20)]
     CheckPrefix {
@@ -587,6 +613,10 @@ pub struct Append {
     /// It only shows that the master is there, and is not answered.
     #[n(7)]
     pub is_beat: Option<bool>,
+    /// From feature level 12 on, the earliest steady time by the master's clock, less the most that this has lately
+    /// been found to lag (rule: no-late-writes).
+    #[n(8)]
+    pub earliest: Option<u64>,
 }
 
 /// Tells a backup to hold a segment, and where to fetch it unless it has it.

@@ -219,6 +219,8 @@ pub struct Inventory {
     /// It is a *short* one, as a seal has allowed, and lists nothing below this segment.
     #[n(16)]
     pub lowest: Option<SegmentId>,
+    #[n(17)]
+    pub last_word: Option<crate::stamp::LastWord>,
 }
 
 /// One of a backup's files. It may have several of one segment.
@@ -300,6 +302,11 @@ impl Replica {
         self.state != ReplicaState::Copy
             || self.has_digest && !self.is_made_as_copy
             || self.is_replacement
+    }
+
+    /// Whether it is a sound copy that no proof of an end looks at.
+    pub fn is_side_copy(&self) -> bool {
+        !self.may_have_been_head() && !self.has_digest
     }
 
     /// Whether its backup may have opened this head, to judge by this file. A later file that can no longer be read

@@ -10,10 +10,11 @@
 //! [`leases`] shows in the same way that no read is stale although a master's clock stands still.
 //! [`jury`] adds a head's spares to both, and has leases of two lengths. In [`witnesses`], the reader asks the jurors itself.
 //!
-//! [`late`] does the same for the writes of clients that have closed, [`convoys`] for trades that go together, and [`commits`] for a request
+//! [`late`] does the same for the writes of clients that have closed, [`margin`] for those where clocks differ, [`convoys`] for trades that go together, and [`commits`] for a request
 //! whose writes take several records. [`instants`] shows that a snapshot is of one instant, and [`scars`] that
 //! an accepted loss changes no answer, and [`will`] that nothing which a standing heir has loaded does.
 //! [`verdicts`] follows a trade through such a loss. [`switches`] is about moving in from a live Redis.
+//! [`unlisted`] shows that a dead master's unfinished copies may be freed.
 
 pub mod clocks;
 pub mod commits;
@@ -24,6 +25,7 @@ pub mod instants;
 pub mod jury;
 pub mod late;
 pub mod leases;
+pub mod margin;
 pub mod messages;
 pub mod quorum;
 pub mod recording;
@@ -31,6 +33,7 @@ pub mod scars;
 pub mod steady;
 pub mod switches;
 pub mod trades;
+pub mod unlisted;
 pub mod verdicts;
 pub mod waiters;
 pub mod will;

@@ -90,10 +90,20 @@ listed_enum! {
         FirstClockDecides,
         /// After a restart of all nodes, the wall clocks say how long it took (rule: time-is-carried).
         ForgetAnchors,
+        /// The coordinator takes a report of a clock for one that has just been sent (rule: time-is-carried).
+        ReportsTakeNoTime,
+        /// It begins an era on the first reports, however slow they were (rule: time-is-carried).
+        FoundOnSlowReports,
+        /// A node takes the middle of slow answers for the time (rule: clocks-are-outvoted).
+        MiddleOfSlowAnswers,
+        /// A lifetime counts from the least that the time can be (rule: clocks-are-outvoted).
+        LifetimeFromLowerBound,
         /// The calendar follows most wall clocks when they step ahead (rule: only-dates-follow-wall-clocks).
         CalendarStepsAhead,
         /// A write gets its deadline before it is confirmed (rule: clocks-are-outvoted).
         DeadlineUnconfirmed,
+        /// A request finds a key expired by a time that the jurors have not confirmed (rule: clocks-are-outvoted).
+        ExpiryUnconfirmed,
         /// The time follows most wall clocks when they step ahead (rule: steps-need-a-word).
         FollowAnyStep,
         /// It does so once all nodes have restarted (rule: steps-need-a-word).
@@ -449,6 +459,24 @@ listed_enum! {
         ForgetFailedSync,
         /// Nobody replaces the lost replicas of a dead log (rule: replicas-are-rechecked).
         NoSourceRepair,
+        /// The cleaner leaves replayed buffers alone until they have their copies (rule: copies-come-in-lots).
+        ReplayedGarbageWaits,
+        /// Each of a takeover's copies joins the log as soon as it is made (rule: copies-come-in-lots).
+        CopiesJoinOneByOne,
+        /// A dropped write gives its key back an entry that no copy has (rule: copies-come-in-lots).
+        ReviveUncopiedEntry,
+        /// A takeover ends before the writes are saved that have emptied its buffers (rule: copies-come-in-lots).
+        DiscardAwaitsNoWrite,
+        /// All takeovers go on copying although the disks are nearly full (rule: one-log-can-be-freed).
+        AllLogsShareTheLastRoom,
+        /// The last room is kept for a dead log that cannot be finished (rule: one-log-can-be-freed).
+        StuckLogKeepsItsTurn,
+        /// A dead master's unfinished copies stay until its log is retired (rule: one-log-can-be-freed).
+        KeepUnlisted,
+        /// The side segments that a dead log's digest lists are given back too (rule: free-only-when-told).
+        FreeListed,
+        /// Side segments are given back although the end is a guess (rule: free-only-when-told).
+        FreeBesideAGuess,
         /// The disk limit holds nothing back (rule: heads-go-first).
         IgnoreDiskLimit,
         /// Garbage on disk is cleaned only when memory runs short (rule: garbage-is-bounded).
@@ -626,6 +654,8 @@ listed_enum! {
         FunctionsOverwritten,
         /// A change to the functions counts as made when nothing is left to change (rule: functions-change-once).
         FunctionsWithoutReceipts,
+        /// A change to the functions takes a revision from after its client's close (rule: functions-change-once).
+        FunctionsNeverLate,
         /// An overwrite undoes an addition even after its deadline (rule: no-late-writes).
         NoDeadline,
         /// A write undoes a newer overwrite before its deadline (rule: no-late-writes).
@@ -634,6 +664,10 @@ listed_enum! {
         ForgottenFieldsRun,
         /// A member that a pop has taken counts only as counted up (rule: no-late-writes).
         TakenOnlyCounts,
+        /// A master judges stamps by its best guess at the time, and not by the latest (rule: no-late-writes).
+        NoMargin,
+        /// A new owner makes no allowance for the earlier one's clock (rule: no-late-writes).
+        HeirTrustsDates,
         /// Any change of a key makes any write late (rule: no-late-writes).
         OneDateForAll,
         /// A write is late if the master has forgotten the writes since its stamp (rule: no-late-writes).

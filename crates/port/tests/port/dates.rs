@@ -347,6 +347,23 @@ fn a_refused_stamp_from_the_far_future_holds_up_only_its_own_connection() {
 }
 
 #[test]
+fn of_two_writes_with_one_date_the_confirmed_one_stays() {
+    for (is_direct, has_failed) in [(true, false), (false, false), (true, true), (false, true)] {
+        let rig = &mut Rig::new();
+        begin(rig);
+        let stamp = Stamp::fresh(rig.clock.now, DOOR);
+        match is_direct {
+            true => rig.ask("SET s new"),
+            false => forward(rig, Stamp::fresh(stamp.date, DOOR | 1 << 32), "SET s new"),
+        };
+        if has_failed {
+            fail_over(rig);
+        }
+        assert!(forward(rig, stamp, "SET s old").starts_with("-LATE"));
+    }
+}
+
+#[test]
 fn so_does_one_that_has_forgotten_them() {
     catching(&[Mutant::ForgetOldWrites], |mut rig| {
         let stamp = begin(&mut rig);
@@ -687,4 +704,17 @@ fn full_memory_refuses_no_write_for_its_dates() {
         dates::watermark(&rig.host.log).absent.changed.time(),
         rig.clock.now
     );
+}
+
+#[test]
+fn a_link_that_was_reset_before_its_first_request_runs_no_other() {
+    for (greeting, expected) in [("PING", ":1"), ("CLIENT NO-HOLD ON", ":0")] {
+        let rig = &mut Rig::new();
+        begin(rig);
+        rig.wait_ms(100);
+        rig.show(1, scatterback_protocol::door::Socket::Reset);
+        rig.send(1, &format!("{greeting};SET k 1"));
+        rig.save();
+        assert_eq!(rig.ask("EXISTS k"), expected);
+    }
 }
