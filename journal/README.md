@@ -211,6 +211,7 @@ master's keys waited until its whole log had been replayed.
 - [bugs/](bugs/README.md): one file for each bug that a review or an independent test found, and which are still open
 - [what-our-checks-missed.md](what-our-checks-missed.md): why all those had passed our tests
 - [cost-of-the-fixes.md](cost-of-the-fixes.md): what their fixes cost a read and a write
+- [cost-of-the-fixes-in-0.7.0.md](cost-of-the-fixes-in-0.7.0.md): a development build of 0.7.0 beside 0.6.0, with every run
 - [cost-of-0.2.0.md](cost-of-0.2.0.md): release 0.2.0 beside 0.1.0, with every run
 - [cost-of-0.3.0.md](cost-of-0.3.0.md): release 0.3.0 beside 0.1.0, with every run
 - [cost-of-0.5.0.md](cost-of-0.5.0.md): the fixes of release 0.5.0 beside 0.4.0, with every run
