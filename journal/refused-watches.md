@@ -26,12 +26,12 @@ We considered `-MOVED` for slots that moved long ago. A node cannot tell which a
 | `-TRYAGAIN` for every nameless client, or for every `watch` in lower case | ioredis before 5.8 is both, and needs its `-MOVED` |
 | answer `OK`, and fail the transaction | a library that then follows the `-MOVED` of its `MULTI` would run it unguarded |
 | spare a client that goes on with `info`, as ioredis does | a connection of go-redis whose first use is `Info` would keep the bug |
-| **the spelling of the greeting** | Chosen. ioredis 6 with `disableClientInfo` and no password greets in the same way, and so gets errors for a moved slot until it reads the map. That is safe. |
+| **the spelling of the greeting** | Chosen. ioredis 6 with `disableClientInfo` and no password greets in the same way, and so gets errors for a moved slot until it reads the map. We took that for safe, which it is not for version 5 (below). |
 
 **go-redis 8** sends no greeting, and we first thought that it could not be told from ioredis 5. But that begins each connection with a bare `info`, as its check for readiness.
 So a client without a name or a greeting that spells `watch` in lower case gets `-TRYAGAIN` too, unless it has begun so. The bug stays for a connection of go-redis 8 on which one of the first four commands is a bare `info`.
 Version 8.11.5 cannot read our `CLUSTER SLOTS`, nor that of Redis 7, so it needs a `ClusterSlots` function. With one that was out of date and no redirects, 156 of 200 `Watch`es falsely succeeded at 0.5.0, and none now.
-ioredis 5 with `enableReadyCheck: false` gets errors for a moved slot until it reads the map, which is safe.
+ioredis 5 with `enableReadyCheck: false` gets errors for a moved slot until it reads the map. We called that safe, but it [can lose a write](bugs/watch-after-info.md).
 
 ## The needless nil
 

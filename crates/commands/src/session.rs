@@ -20,16 +20,6 @@ use scatterback_spec::Command;
 use scatterback_spec::Role;
 use std::sync::Arc;
 
-/// How a connection has begun, which hints at its library.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Greeting {
-    /// That of version 9.
-    GoRedis,
-    /// A bare `info`. ioredis 5 sends that, but so may any application.
-    Info,
-    Other,
-}
-
 #[derive(Default)]
 pub struct Session {
     pub id: u64,
@@ -51,8 +41,8 @@ pub struct Session {
     pub is_shared: bool,
     /// It has sent `CLIENT ORDERED ON`.
     pub is_ordered: bool,
-    /// None if it has sent none, as go-redis 8 does.
-    pub greeting: Option<Greeting>,
+    /// Whether it has greeted as go-redis 9 does. Version 8 sends no greeting.
+    pub greets_as_go_redis: Option<bool>,
     /// The version that it gave with that. A node with an older map does not publish for it.
     pub map_version_min: u64,
     /// What it last gave to `CLIENT FENCE`.
@@ -177,12 +167,8 @@ impl Session {
     /// Whether it is go-redis, or may be that without its name, which spells all commands in lower case.
     pub fn may_be_go_redis(&self, command: &[u8]) -> bool {
         let is_lower_case = || command.iter().all(u8::is_ascii_lowercase);
-        match self.greeting {
-            _ if self.library.is_some() => self.is_go_redis(),
-            Some(Greeting::GoRedis) => true,
-            Some(Greeting::Other) => false,
-            Some(Greeting::Info) | None => is_lower_case(),
-        }
+        self.is_go_redis()
+            || self.library.is_none() && self.greets_as_go_redis.unwrap_or_else(is_lower_case)
     }
 
     pub fn is_go_redis(&self) -> bool {

@@ -4,7 +4,6 @@ use crate::arguments::Keyword;
 use crate::outcome::Outcome;
 use crate::pubsub::Scope;
 use crate::request::Request;
-use crate::session::Greeting;
 use bytesize::ByteSize;
 use scatterback_protocol::Build;
 use scatterback_spec::REDIS_VERSION;
@@ -34,7 +33,7 @@ const SECTIONS: [(&str, Section); 11] = [
 pub fn info(request: &mut Request) -> Outcome {
     // This is how ioredis 5 greets, after its login and its name.
     if request.args.len() == 1 && request.session.requests <= 3 {
-        request.session.greeting.get_or_insert(Greeting::Info);
+        request.session.greets_as_go_redis.get_or_insert(false);
     }
     let asked: Vec<_> = request.args[1..]
         .iter()

@@ -5,7 +5,7 @@ use crate::arguments::{integer, parse_integer};
 use crate::outcome::{Outcome, SYNTAX, error, refused, wrong_arity};
 use crate::pubsub::Scope;
 use crate::request::Request;
-use crate::session::{Greeting, Session};
+use crate::session::Session;
 use crate::view::LOOKUP_WORK;
 use scatterback_datatypes::Call;
 use scatterback_protocol::COPIES;
@@ -98,12 +98,8 @@ pub fn reset(request: &mut Request) -> Outcome {
 }
 
 pub fn hello(request: &mut Request) -> Outcome {
-    let is_lower_case =
-        request.args[0] == b"hello" && request.args.get(2).is_none_or(|it| it != b"AUTH");
-    request.session.greeting = Some(match is_lower_case {
-        true => Greeting::GoRedis,
-        false => Greeting::Other,
-    });
+    request.session.greets_as_go_redis =
+        Some(request.args[0] == b"hello" && request.args.get(2).is_none_or(|it| it != b"AUTH"));
     let (resp3, mut options) = hello::parse(request.args, request.reply.resp3).map_err(error)?;
     let mut new_name = None;
     while let Some(wish) = hello::next_wish(&mut options)? {

@@ -8,7 +8,7 @@ use crate::outcome::{Outcome, Stop, error, error_from, refused};
 use crate::parser::REQUEST_BYTES_MAX;
 use crate::receipts::{self, RequestId};
 use crate::request::{Call, Request};
-use crate::session::{Greeting, Session};
+use crate::session::Session;
 use crate::shared::Shared;
 use bumpalo::Bump;
 use scatterback_probes::Mark;
@@ -175,15 +175,8 @@ pub fn note_refusal(args: Args, why: &str, session: &mut Session, shared: &mut S
 /// ran if its last `WATCH` got `-MOVED`. It would after `-READONLY` too (journal/refused-watches.md).
 pub fn reword_refusal(args: Args, session: &Session, error: &str) -> Option<String> {
     let (slot, owner) = error.strip_prefix("MOVED ")?.split_once(' ')?;
-    // ioredis reads the map again for this one, and go-redis keeps it as it does the other.
-    let may_be_ioredis = session.greeting == Some(Greeting::Info) && session.library.is_none();
-    let code = if may_be_ioredis {
-        "CLUSTERDOWN"
-    } else {
-        "TRYAGAIN"
-    };
     (is_watch(args) && session.may_be_go_redis(args[0])).then(|| {
-        format!("{code} slot {slot} is at {owner}: read the map again, as ReloadState does")
+        format!("TRYAGAIN slot {slot} is at {owner}: read the map again, as ReloadState does")
     })
 }
 

@@ -163,8 +163,7 @@ fn so_is_a_nameless_client_that_greets_as_go_redis_does() {
         ("HELLO 3", "-MOVED"),
         ("ping", "-TRYAGAIN"),
         ("info server", "-TRYAGAIN"),
-        ("client setname x;info", "-CLUSTERDOWN"),
-        ("info;client SETINFO LIB-NAME ioredis", "-MOVED"),
+        ("client setname x;info", "-MOVED"),
         ("hello 3;client SETINFO LIB-NAME ioredis", "-MOVED"),
     ] {
         let mut rig = Rig::new();
@@ -220,4 +219,29 @@ fn a_mistake_in_a_subcommand_discards_the_transaction() {
         assert!(replies.contains("-EXECABORT"), "{mistake} got {replies}");
     }
     assert_eq!(rig.ask("EXISTS {t}n"), ":0");
+}
+
+/// ioredis 5 sends the same bytes, and needs the redirection (journal/bugs/watch-after-info.md).
+#[test]
+#[should_panic(expected = "go-redis 8 takes this for success")]
+fn known_bug_a_watch_of_go_redis_8_is_redirected_after_a_bare_info() {
+    let mut rig = Rig::new();
+    rig.ask("info");
+    rig.host.access = Access::Moved(addr(2));
+    let answer = rig.ask("watch k");
+    assert!(
+        !answer.starts_with("-MOVED"),
+        "go-redis 8 takes this for success"
+    );
+}
+
+/// It repeats a command that gets `-TRYAGAIN` later than one that gets `-MOVED`.
+#[test]
+#[should_panic(expected = "ioredis repeats the WATCH behind its GET")]
+fn known_bug_without_its_ready_check_ioredis_gets_different_errors_for_a_watch_and_its_read() {
+    let mut rig = Rig::new();
+    rig.host.access = Access::Moved(addr(2));
+    let answers = ["watch k", "get k"].map(|it| rig.ask(it));
+    let [watch, get] = answers.each_ref().map(|it| it.split(' ').next());
+    assert_eq!(watch, get, "ioredis repeats the WATCH behind its GET");
 }
