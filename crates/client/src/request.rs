@@ -335,6 +335,12 @@ impl<'a> Request<'a> {
         if !wait.is_zero() && !matches!(outcome, Outcome::NotSent(_)) {
             let blocked = wait.saturating_sub(self.wait_left());
             self.attempts.deadline += blocked;
+            // An offer may have lain unread for long, and taking it up is a request of its own.
+            if matches!(&outcome, Outcome::Answered(Reply::Error(why)) if reading_in(why).is_some())
+            {
+                let renewed = Instant::now() + map.dialer.options.timeout;
+                self.attempts.deadline = self.attempts.deadline.max(renewed);
+            }
         }
         let spare = self.under_way.take().and_then(|it| it.0.spare);
         match (spare, &mut self.wait, &outcome) {

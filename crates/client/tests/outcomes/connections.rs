@@ -49,6 +49,39 @@ async fn a_wait_ends_with_its_last_minute() {
     assert_eq!((result, seen.len()), (Ok(Reply::Nil), 1));
 }
 
+#[tokio::test]
+async fn a_pop_that_is_polled_after_its_deadline_takes_up_its_offer() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let addrs = [listener.local_addr().unwrap()];
+    let (offers, mut has_offered) = tokio::sync::watch::channel(false);
+    let answer_to = move |words: Words| match &words[0][..] {
+        b"CLUSTER" if words[words.len() - 1] == b"1" => loop {
+            std::thread::park()
+        },
+        b"CLUSTER" => pushed_map_of(&addrs),
+        _ if offers.send_replace(true) => "*0".into(),
+        _ => format!("-LATE {STEADY_NS} another client has written"),
+    };
+    accept(listener, move |it| {
+        converse_as("*2\r\n$1\r\nc\r\n:9", it, &answer_to)
+    });
+    let timeout = Duration::from_secs(2);
+    let options = Options {
+        timeout,
+        ..Options::default()
+    };
+    let client = Client::connect(&addrs, options).await.unwrap();
+    let mut pop = std::pin::pin!(client.call(Command::write("BLPOP", "q").arg("2")));
+    tokio::select! {
+        biased;
+        _ = has_offered.changed() => {}
+        result = &mut pop => panic!("it has ended without an offer: {result:?}"),
+    }
+    // Its wait and its timeout both pass.
+    tokio::time::sleep(2 * timeout).await;
+    assert_eq!(pop.await, Ok(Reply::Array(Vec::new())));
+}
+
 #[test]
 fn a_client_that_outlives_its_first_runtime_follows_a_failover() {
     let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
