@@ -28,6 +28,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [future-watermark](future-watermark.md): After all clocks had been fast, writes within ONCE were refused, or no key expired, until that time had really come
 - [halves-without-a-trace](halves-without-a-trace.md): After `accept-loss`, a deletion can outlast the rest of its transaction
 - [hard-numbers](hard-numbers.md): Numbers that are slow to parse held a node for seconds
+- [large-unread-write-dropped](large-unread-write-dropped.md): A large unread write is left out for an earlier write
 - [heir-cannot-read](heir-cannot-read.md): An heir that could not read the dead log kept its slots
 - [hot-key-crowd](hot-key-crowd.md): A crowd's requests across slots for one hot key collapse
 - [innocent-request-given-up](innocent-request-given-up.md): Plain writes got `-INDOUBT` within 3 s when partitions had many masters declared dead
@@ -73,6 +74,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [standby-keeps-time](standby-keeps-time.md): Fast clocks deleted keys although a standby had kept running
 - [starved-request](starved-request.md): A costly request can get a node that is starved of a core declared dead
 - [state-outgrows-etcd](state-outgrows-etcd.md): The state outgrew etcd's limit on a request, and no coordinator could become active again
+- [step-reverses-closes](step-reverses-closes.md): A step of the wall clock reversed two closes
 - [status-overstates](status-overstates.md): `status` said more than the coordinator knew
 - [stop-behind-stuck-move](stop-behind-stuck-move.md): A large node did not stop while its move was stuck
 - [store-loses-a-commit](store-loses-a-commit.md): A store that lost a commit just before a power cut lost acknowledged writes
@@ -86,6 +88,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [unseen-wait](unseen-wait.md): The write of a client whose wait nobody saw replaces a newer one
 - [untaken-write](untaken-write.md): A write that the proxy had not yet taken replaced one that its client made after closing
 - [waiter-gets-wrongtype](waiter-gets-wrongtype.md): A waiter across slots fails if one of its keys gets another type
+- [watch-after-info](watch-after-info.md): go-redis 8 reports success for a transaction that never ran, and ioredis can watch too late
 - [yield-had-gaps](yield-had-gaps.md): Some unread requests did not yield to newer writes
 
 ## Shown not to occur
@@ -125,7 +128,6 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [probation-starts-again](probation-starts-again.md): The day before the feature level rises began again with each coordinator
 - [stall-leaps-the-time](stall-leaps-the-time.md): A coordinator's stall set the cluster's time ahead by seconds
 - [stale-offset-leads](stale-offset-leads.md): A door's dates ran ahead with its crystal
-- [step-reverses-closes](step-reverses-closes.md): A step of the wall clock reversed two closes
 - [stranger-holds-writes](stranger-holds-writes.md): Wrong logins slowed every write at a proxy
 - [abandoned-head-kept](abandoned-head-kept.md): A backup whose disk had hung kept the file of an empty head
 - [stale-follower-wipes-cluster](stale-follower-wipes-cluster.md): A `follow` that had stalled through a switch wiped the cluster
@@ -306,6 +308,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [poison-saved-read](poison-saved-read.md): A read checked every unsaved version of its key, without charge
 - [poison-score-printing](poison-score-printing.md): Scores that are slow to print held a node for a second
 - [pop-gives-false-nil](pop-gives-false-nil.md): `BLPOP` across slots answered nil beside a full list
+- [pop-polled-late](pop-polled-late.md): A pop of the Rust client failed if it was polled late
 - [ports-freed-early](ports-freed-early.md): A benchmark's ports were free while its clients still dialled them
 - [precedence](precedence.md): A node let newer writes overtake those of a client that it could not tell had gone
 - [promise-given-up-in-a-replay](promise-given-up-in-a-replay.md): After an accepted loss, half of a trade's keys were served with their old values
@@ -425,7 +428,6 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [urgent-byte](urgent-byte.md): The proxy's byte of urgent data corrupted replies, or lost them
 - [vacated-log-short-of-copies](vacated-log-short-of-copies.md): A log that was ended to find an heir had only two copies, so two more failures lost saved writes
 - [wait-confirms-unsaved-write](wait-confirms-unsaved-write.md): At the proxy, `WAIT` confirmed a write that was not saved
-- [watch-after-info](watch-after-info.md): go-redis 8 reported success for a transaction that never ran
 - [watch-keeps-login](watch-keeps-login.md): At the proxy, a watched transaction ran under an earlier login and protocol
 - [watch-refused](watch-refused.md): A transaction ran unguarded after a `WATCH` that got `-CROSSSLOT` or was too large
 - [watched-keys-kill](watched-keys-kill.md): A wide MSET got masters declared dead while many other keys were watched

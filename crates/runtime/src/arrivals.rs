@@ -323,11 +323,13 @@ mod tests {
         }
     }
 
-    /// Had the second come 2 ms sooner and before the step, the kernel would tell the same (case C of the guarantees).
+    /// Had the second come 2 ms sooner and before the step, the kernel would tell the same only within one tick.
     #[test]
-    fn limit_a_step_back_within_two_ticks_can_reverse_two_closes() {
+    #[should_panic(expected = "the later close seems the older")]
+    fn known_bug_a_small_step_back_can_reverse_two_closes() {
         let (dates, truth) = dates_of_two_closes(-2);
-        assert!(dates[0] > dates[1] && dates[0] <= truth[0]);
+        assert!(dates[0] <= truth[0]);
+        assert!(dates[0] <= dates[1], "the later close seems the older");
     }
 
     #[test]

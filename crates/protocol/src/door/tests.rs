@@ -47,6 +47,20 @@ fn a_write_has_the_kernels_date_however_late_it_is_read_and_a_deadline_from_the_
     assert_eq!(times, (at(300), at(300), at(120)));
 }
 
+/// Both doors look at such a socket before they tell the visitor how lately it was empty.
+#[test]
+#[should_panic(expected = "it gives way to a write from before it came")]
+fn known_bug_a_large_write_after_a_lull_is_as_old_as_its_clients_last_request() {
+    let mut visitor = Visitor::new(at(0));
+    look(&mut visitor, 102, Socket::Full);
+    let dates = visitor.note_read(read(Some(101), 102, 40_000));
+    let seen = visitor.seen(dates);
+    assert!(
+        seen >= at(100),
+        "it gives way to a write from before it came"
+    );
+}
+
 #[test]
 fn undated_input_counts_from_its_read_unless_its_socket_has_closed() {
     for (socket, is_reading, date_ms) in [
