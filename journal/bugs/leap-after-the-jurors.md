@@ -21,3 +21,7 @@ A lifetime of 0 is now a deadline that has always passed, and `SCAN` leaves out 
 
 **Tests.** `nor_does_a_leap_between_the_jurors_answer_and_the_request_that_it_confirms` and `nothing_expires_until_the_jurors_have_confirmed_a_time_after_its_deadline` (mutant `ExpiryUnconfirmed`).
 `a_witnessed_read_deletes_no_key_by_a_clock_that_has_leapt` is back as it was, and `a_read_at_a_side_port_finds_no_key_expired_by_a_clock_that_has_leapt` is new.
+
+**An independent test of the fix** (`script_sees_two_times`) found that a script which had waited judged expiry by the confirmed time, while `TIME` showed it a later one. A `PEXPIREAT` just before that time deleted nothing, and a limiter carried its count into the next window.
+Now `TIME` moves the request's time of expiry up to what it shows, and a request that has already judged a deadline by the earlier time runs again. It still waits for one confirmation, but not for a second: its time is later in each run, and a kept time would let other writers of a hot key starve it.
+So for a request that reads `TIME`, and no other, a leap between that answer and its turn can still end a lifetime early, as in 0.6.0. The test is `a_script_finds_no_key_alive_whose_date_is_before_its_own_time`.

@@ -247,6 +247,7 @@ impl<'a> Request<'a> {
         let (first_sent_ms, is_repeated) = (call.first_sent_ms, call.is_repeated);
         let (has_used_time, passed_ms) = (call.keys.has_used_time(), call.keys.passed_ms());
         let micros = call.keys.has_used_micros.then_some(call.keys.micros);
+        let has_two_times = call.keys.has_two_times();
         let (mut effects, publications) = (call.data.keys.into_effects(), call.publications);
         self.tally.work += effects.work;
         self.tally.has_used_time |= has_used_time;
@@ -258,12 +259,22 @@ impl<'a> Request<'a> {
         if has_used_time && !self.host.knows_time() {
             return Err(try_again(TIME_UNKNOWN));
         }
+        let has_ended = matches!(result, Ok(_) | Err(Stop::Error(_)));
+        // A request that reads `TIME` has one time, which is later in each run. So it too waits only once.
         if passed_ms > self.shared.confirmed_ms
-            && matches!(result, Ok(_) | Err(Stop::Error(_)))
+            && has_ended
+            && !((micros.is_some() || self.session.front.reruns.reads_time)
+                && self.session.freshness.has_waited_for_expiry(self.host))
             && !Mutant::ExpiryUnconfirmed.is_on()
         {
             self.session.freshness.renew(self.host);
             return Err(Stop::Held(slot, Cause::Unconfirmed));
+        }
+        if has_two_times
+            && has_ended
+            && !std::mem::replace(&mut self.session.front.reruns.reads_time, true)
+        {
+            return Err(Stop::Unfinished);
         }
         let result = match result {
             Ok(result) => result,
@@ -363,6 +374,9 @@ impl<'a> Request<'a> {
         (keys.deadline, keys.calendar) = (self.shared.timer.deadline(), calendar);
         (keys.expiry_ms, keys.latest_ms) = (expiry_ms, latest_ms);
         (keys.hints, keys.micros) = (&self.shared.hints, micros);
+        if self.session.front.reruns.reads_time {
+            keys.expiry_ms = keys.shown_ms();
+        }
         Call {
             data: datatypes::Call {
                 args: self.args,

@@ -128,6 +128,13 @@ impl Shared {
         }
     }
 
+    /// A job has been shown this microsecond, so later requests get later ones.
+    pub(crate) fn pass_time(&mut self, shown_us: u64, clock: Clock) {
+        if shown_us.saturating_sub(clock.wall_ms.saturating_mul(1000)) < TIME_LEAD_MAX_US {
+            self.time_us = self.time_us.max(shown_us.saturating_add(1));
+        }
+    }
+
     /// To be called before requests are run, after [`Self::follow_map`].
     #[inline]
     pub fn follow_clocks(&mut self, Clock { now, wall_ms }: Clock, host: &mut dyn Host) {

@@ -72,6 +72,8 @@ pub struct Summary {
     pub has_used_time: bool,
     /// See [`View::passed_ms`].
     pub passed_ms: u64,
+    /// No `TIME` in it has shown a later microsecond.
+    pub shown_us: u64,
     /// A job has come to a key that was written after its time was read.
     pub has_met_later: bool,
     /// See [`Effects::work`].
@@ -95,6 +97,7 @@ impl Default for Summary {
             only_removes: true,
             has_used_time: false,
             passed_ms: 0,
+            shown_us: 0,
             has_met_later: false,
             work: 0,
             only_expiries: None,
@@ -113,6 +116,7 @@ impl Summary {
         self.only_removes &= other.only_removes;
         self.has_used_time |= other.has_used_time;
         self.passed_ms = self.passed_ms.max(other.passed_ms);
+        self.shown_us = self.shown_us.max(other.shown_us);
         let both = self
             .first_expiry_ms
             .into_iter()

@@ -87,6 +87,10 @@ pub struct View<'a: 'log, 'log> {
     pub micros: u16,
     /// It has, so the next command gets a later one.
     pub has_used_micros: bool,
+    /// So does the request's next command.
+    steps_micros: bool,
+    /// See [`Self::has_two_times`].
+    has_lagged: Cell<bool>,
     /// The latest time that it has taken for past.
     passed_ms: Cell<u64>,
     has_used_time: Cell<bool>,
@@ -255,6 +259,8 @@ impl<'a, 'log> View<'a, 'log> {
             latest_ms: 0,
             micros: 0,
             has_used_micros: false,
+            steps_micros: false,
+            has_lagged: Cell::new(false),
             expiry_ms: wall_ms,
             passed_ms: Cell::new(0),
             has_used_time: Cell::new(false),
@@ -342,7 +348,7 @@ impl<'a, 'log> View<'a, 'log> {
 
     /// To be called between the commands of a batch.
     pub fn begin_command(&mut self) {
-        self.micros = self.micros.saturating_add(self.has_used_micros.into());
+        self.micros = (self.micros).saturating_add(std::mem::take(&mut self.steps_micros).into());
         if let Togetherness::Unneeded(written) = &mut self.togetherness {
             *written = None;
         }

@@ -21,7 +21,7 @@ pub fn time(call: &mut Call) -> Outcome {
     let micros = wall_ms % 1000 * 1000 + u64::from(call.keys.micros);
     let time = [wall_ms / 1000 + micros / 1_000_000, micros % 1_000_000];
     call.reply.bulks(&time.map(|number| number.to_string()));
-    call.keys.has_used_micros = true;
+    call.keys.note_time_shown(call.is_scripted);
     Ok(())
 }
 

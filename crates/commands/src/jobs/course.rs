@@ -458,6 +458,7 @@ impl Job {
         if (finished.is_outdated || was_early) && !is_broken {
             return Err(self.run_again_at_a_later_time(request));
         }
+        (request.shared).pass_time(finished.output.summary.shown_us, request.clock);
         if is_broken || finished.may_revive(request.host) {
             finished.commit = Err(CALLED_IN);
         }

@@ -25,6 +25,8 @@ pub struct Reruns {
     setbacks: u8,
     /// Those that have met a trade, although one had just let go of keys in the slot.
     locked_out: u8,
+    /// One has judged expiry by an earlier time than `TIME` then showed it, so the others go by that from their start.
+    pub(crate) reads_time: bool,
     /// The time of all further runs, with when it was read, the log's last entry by then, and its microseconds.
     kept: Option<Box<(Clock, Seq, u16)>>,
 }

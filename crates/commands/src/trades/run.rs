@@ -118,6 +118,7 @@ impl Run {
         call.keys.count_work(keys.work());
         call.keys.count_use_of_time(keys.has_used_time());
         call.keys.has_used_micros |= keys.has_used_micros;
+        call.keys.micros = keys.micros;
         let (reply, has_overflowed) = (call.reply.written().to_vec(), call.reply.overflowed());
         call.reply.rewind(0);
         // The next run has them all from its start, with their marks and ids.

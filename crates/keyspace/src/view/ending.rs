@@ -9,6 +9,9 @@ use scatterback_log::{Gap, KEY_BYTES_MAX, Log, Ties, Write, hidden_tag};
 use scatterback_protocol::Seq;
 use std::collections::BTreeMap;
 
+/// How far a transaction of nothing but `TIME` moves the time on.
+const PLAIN_MICROS_MAX: u16 = 2000;
+
 impl<'a> View<'a, '_> {
     /// What it has written so far.
     pub fn writes(&self) -> &[Write<'a>] {
@@ -23,8 +26,28 @@ impl<'a> View<'a, '_> {
     /// Whether a key with this time of expiry has expired.
     pub fn is_past(&self, expires_at_ms: Option<u64>) -> bool {
         let end_ms = expires_at_ms.map(|at| self.calendar.end_ms(at));
+        if self.expiry_ms < self.shown_ms() && end_ms.is_some_and(|it| it <= self.shown_ms()) {
+            self.has_lagged.set(true);
+        }
         let passed_ms = end_ms.filter(|&it| it <= self.expiry_ms);
         passed_ms.inspect(|&it| self.take_for_past(it)).is_some()
+    }
+
+    /// The millisecond that `TIME` would show.
+    pub fn shown_ms(&self) -> u64 {
+        self.wall_ms.saturating_add(u64::from(self.micros / 1000))
+    }
+
+    /// The request has been shown the time, and from now on judges expiry by that.
+    pub fn note_time_shown(&mut self, is_scripted: bool) {
+        (self.has_used_micros, self.expiry_ms) = (true, self.shown_ms());
+        // A script takes longer than its microsecond. Plain commands would leave the clock behind.
+        self.steps_micros |= is_scripted || self.micros < PLAIN_MICROS_MAX;
+    }
+
+    /// Whether it has judged a deadline by an earlier time than it was then shown.
+    pub fn has_two_times(&self) -> bool {
+        self.has_used_micros && self.has_lagged.get()
     }
 
     /// The deadline for a date that the client has named.
@@ -175,6 +198,10 @@ impl<'a> View<'a, '_> {
             only_removes: effects.only_removes,
             has_used_time: self.has_used_time.get(),
             passed_ms: self.passed_ms.get(),
+            shown_us: match self.has_used_micros {
+                true => (self.wall_ms.saturating_mul(1000)).saturating_add(self.micros.into()),
+                false => 0,
+            },
             has_met_later: matches!(&self.source, Source::Loan(it) if it.0.has_met_later.get()),
             work: effects.work,
             only_expiries: effects.only_expiries,

@@ -284,3 +284,45 @@ fn no_two_requests_are_shown_the_same_microsecond() {
     let time = rig.ask("TIME");
     assert!(time.ends_with("250"), "{time}");
 }
+
+/// A round trip takes 3 ms, so the confirmed time is always behind the one that `TIME` shows.
+#[test]
+fn a_script_finds_no_key_alive_whose_date_is_before_its_own_time() {
+    let now = "local t = redis.call('TIME') t = t[1] * 1000 + math.floor(t[2] / 1000)";
+    let sets = format!(
+        "{now} redis.call('SET', KEYS[1], 1) redis.call('PEXPIREAT', KEYS[1], t - 1) \
+         return redis.call('EXISTS', KEYS[1])"
+    );
+    let looks_first = format!(
+        "redis.call('GET', KEYS[2]) local n = redis.call('EXISTS', KEYS[1]) {now} return n"
+    );
+    for script in [sets, looks_first] {
+        let rig = &mut Rig::new();
+        rig.ask("SET {t}a 1 PX 5;SET {t}b 1 PX 2");
+        rig.wait_ms(1);
+        answer_and_wait(rig, 3);
+        rig.send_bytes(1, &encode(&["EVAL", &script, "2", "{t}a", "{t}b"]));
+        assert_eq!(rig.read(1), "");
+        (0..3).for_each(|_| answer_and_wait(rig, 3));
+        assert_eq!(rig.read(1), ":0", "{script}");
+    }
+}
+
+#[test]
+fn time_does_not_go_back_after_a_large_transaction() {
+    for filler in ["PING\r\n", "TIME\r\n"] {
+        for rig in [&mut Rig::new(), &mut Rig::with_brief_jobs()] {
+            let last_us = |reply: String| {
+                let words: Vec<_> = reply.rsplit(' ').collect();
+                [words[2], words[0]].map(|it| it.parse::<u64>().unwrap())
+            };
+            let queued = format!("MULTI\r\nGET a\r\nTIME\r\n{}TIME\r\n", filler.repeat(4000));
+            rig.send_bytes(1, queued.as_bytes());
+            (0..100).for_each(|_| _ = rig.save());
+            rig.read(1);
+            let within = last_us(rig.ask_patiently("EXEC"));
+            let after = last_us(rig.ask("TIME"));
+            assert!(within < after, "{filler}: {within:?}, then {after:?}");
+        }
+    }
+}
