@@ -314,12 +314,12 @@ fn time_does_not_go_back_after_a_large_transaction() {
         for rig in [&mut Rig::new(), &mut Rig::with_brief_jobs()] {
             let last_us = |reply: String| {
                 let words: Vec<_> = reply.rsplit(' ').collect();
-                [words[2], words[0]].map(|it| it.parse::<u64>().unwrap())
+                [words[2], words[0]].map(|it| it.parse::<u64>().expect(&reply))
             };
             let queued = format!("MULTI\r\nGET a\r\nTIME\r\n{}TIME\r\n", filler.repeat(4000));
-            rig.send_bytes(1, queued.as_bytes());
+            rig.send_bytes(0, queued.as_bytes());
             (0..100).for_each(|_| _ = rig.save());
-            rig.read(1);
+            rig.read(0);
             let within = last_us(rig.ask_patiently("EXEC"));
             let after = last_us(rig.ask("TIME"));
             assert!(within < after, "{filler}: {within:?}, then {after:?}");
