@@ -202,6 +202,7 @@ master's keys waited until its whole log had been replayed.
 
 ## Checking
 
+- [hunt-for-0.7.0.md](hunt-for-0.7.0.md): what independent tests found in 0.6.0 and in its fixes, and their leads
 - [test-run.md](test-run.md): how the tests share a machine, and what each costs
 - [simulator.md](simulator.md): whole clusters under seeded, repeatable faults
 - [seeds-after-the-fixes.md](seeds-after-the-fixes.md): the ranges of seeds, and what sweeps of them found
