@@ -5,8 +5,8 @@ use crate::stage::{threads, try_play, without_spares};
 use crate::{
     circles, clocks, commits, convoys, cuts, dates, dead_logs, ends, events, exits, functions,
     handovers, hidden_pauses, jobs, juries, late, limits, losses, messages, old_stores, on_demand,
-    pulses, racks, room, salvage, scars, second_ends, side_ports, steady_time, stranded, torn,
-    trades, verdicts, witnesses, woken,
+    once, pulses, racks, room, salvage, scars, second_ends, side_ports, steady_time, stranded,
+    torn, trades, verdicts, witnesses, woken,
 };
 use scatterback_probes::Mutant;
 use scatterback_sim::{Failure, Promise, Setup, Sweep, World, run_seed};
@@ -93,6 +93,13 @@ fn script(mutant: Mutant) -> Option<Script> {
         ExitLiftsAllFences => {
             return Some((exits::watched, exits::recovery_master_of_a_zombie_exits));
         }
+        ForgetWithoutDedupWatermark => {
+            return Some((
+                once::forgetful,
+                once::write_is_repeated_after_its_receipt_was_dropped,
+            ));
+        }
+        AppendAfterSeal => races::write_reaches_its_backups_after_the_seal,
         AppendAfterRestart => races::zombie_wakes_after_its_backups_restarted_and_gets_no_map,
         RaiseDeadMinOpenSegment | HeadCountsAtOnce => {
             races::zombie_opens_a_head_where_it_is_not_sealed

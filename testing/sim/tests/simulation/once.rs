@@ -1,5 +1,6 @@
 //! An exactly-once write runs only once, although its receipt has to be fetched on demand.
 
+use crate::on_demand::expect;
 use crate::races;
 use crate::stage::{FOREVER, SECOND, Stage, play_with, try_play};
 use scatterback_probes::Mutant;
@@ -9,8 +10,8 @@ use scatterback_protocol::message::Message::Master;
 use scatterback_protocol::message::ToMaster;
 use scatterback_protocol::takeover::{Cursor, MigrationPart, Pull, ReadPart};
 use scatterback_sim::clients::{Command, KeyKind, Reply, Request};
-use scatterback_sim::world::Id;
 use scatterback_sim::world::network::{Fate, Packet};
+use scatterback_sim::world::{Id, WALL_ORIGIN_MS};
 use scatterback_sim::{Promise, Setup, World};
 use std::time::Duration;
 
@@ -41,6 +42,28 @@ fn each_script_notices_a_write_that_runs_again() {
     Mutant::activate(None);
     let broken = results.map(|result| result.err().map(|(_, failure)| failure.broken));
     assert_eq!(broken, [Some(Promise::RightAnswers); 3]);
+}
+
+#[test]
+fn a_write_whose_receipt_was_dropped_does_not_run_again() {
+    play_with(forgetful, write_is_repeated_after_its_receipt_was_dropped);
+}
+
+pub fn forgetful(seed: u64) -> Setup {
+    Setup {
+        forgetful: true,
+        ..races::setup(seed)
+    }
+}
+
+pub fn write_is_repeated_after_its_receipt_was_dropped(world: &mut World) {
+    let master = world.subject().master;
+    let now_ms = WALL_ORIGIN_MS + world.now.0 / 1_000_000;
+    let request = format!("ONCE me 1 0 {now_ms} INCR @count");
+    expect(world, master, &request, "1");
+    world.run_for(SECOND * 30);
+    expect(world, master, &request, "-FORGOTTEN");
+    expect(world, master, "GET @count", "1");
 }
 
 fn rebalancing(seed: u64) -> Setup {

@@ -59,6 +59,7 @@ tests!(
     zombie_wakes_after_its_backups_restarted_and_gets_no_map,
     zombie_opens_a_head_where_it_is_not_sealed,
     zombie_is_renewed_by_its_new_head_alone,
+    write_reaches_its_backups_after_the_seal,
     abandoned_head_stays_open_while_the_one_before_is_closed,
     open_is_repeated_to_a_wiped_backup,
     only_backup_with_the_chosen_end_is_wiped,
@@ -200,6 +201,24 @@ pub fn zombie_opens_a_head_where_it_is_not_sealed(world: &mut World) {
     let write = world.new_value(key);
     world.try_at(master, write);
     // The slots may return to the zombie's memory, which would hide that the write was lost.
+    let heir = world.await_recovery_master(subject);
+    world.try_get_at(heir, key);
+}
+
+/// The master hears nothing but acks, so it would pass one on to its client.
+pub fn write_reaches_its_backups_after_the_seal(world: &mut World) {
+    let subject @ Subject {
+        key, master, log, ..
+    } = world.subject();
+    world.run_for(SECOND / 100);
+    world.obstruct(Fate::Lost, FOREVER, move |packet| {
+        matches!(packet.message, Backup(ToBackup::Retired { log: it, .. }) if it == log)
+            || packet.to == master && !matches!(packet.message, Master(ToMaster::Ack { .. }))
+    });
+    have_wrongly_declared_dead(world, subject);
+    world.run_for(SECOND / 100);
+    let write = world.new_value(key);
+    world.try_at(master, write);
     let heir = world.await_recovery_master(subject);
     world.try_get_at(heir, key);
 }
