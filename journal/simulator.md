@@ -147,6 +147,8 @@ in place.
   that takes up to 2.4 s. The log was then incomplete with or without the mutant, and its keys were not judged. Our
   first guess, bad luck with the random draws, was wrong: six times as many power cuts caught nothing. The script now
   waits four heartbeats, and in every other run the disks keep nothing unsynced.
+- `AppendAfterSeal` and `ForgetWithoutDedupWatermark` escaped the sweep once a commit had dealt the seeds anew. Each now has
+  a script, in which a client loses a confirmed write or has one run twice.
 - It demanded that each node of a full cluster of 12 can be filled to 75% (seed 50108353 on 469a75e). But the emptiest
   node [keeps room for another master's three largest slots](whole-slots.md), and with the balancer's margin its share
   came to 74.0%. The cluster as a whole was 87% full, and at its limit. Now two nodes at most of so small a cluster may be below the floor, and
