@@ -38,3 +38,8 @@ Deletes were also taken with six nodes in two or three racks, and with eight in 
 
 **What is left.** Racks count for more than room for deletes. With five nodes in three or four racks, a master kept the fuller disk in 11 of 24 runs (`known_bug_a_fuller_disk_that_a_head_needs_for_its_rack_refuses_deletes`).
 We did not try the other order. The master would return to that disk for its rack whenever it had forgotten how full it is, and each change of head takes room.
+
+**The third fix.** Once [dead logs took turns](../dead-logs-take-turns.md), `after_a_crash_on_full_disks_deletes_are_taken_and_free_them` failed with seed 8. The copies stopped at 26 segments, as they should.
+But heads that opened later took one disk to 23.8, and three more to under 25. Deletes now go on down to 22, which leaves the cleaner 6 segments of its own where it had 8.
+One master also kept the fullest disk for 20 s although others had room, and that is not fixed. By reading, only an ack starts the search, and a master that refuses every write has nothing to send, so it rests.
+The cure may be that `review_rest` allows no rest while the head has no room for deletes. That has not been tried.

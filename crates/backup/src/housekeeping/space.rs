@@ -7,7 +7,7 @@
 //! | a client's | 32 segments, and the *reserve* | A dead log is freed only once it has been copied (rule: one-log-can-be-freed). |
 //! | the repair of a third copy, beside a dead log | the same | It can wait until that log is freed. |
 //! | another repair, or the copy of a replay | 26 segments | It frees nothing until all like it are done. |
-//! | a delete | 24 segments | It makes garbage. |
+//! | a delete | 22 segments | It makes garbage. Heads that open after the copies have stopped share its room. |
 //! | the cleaner's | 16 segments | It frees that garbage. |
 //! | a head, or the end of a dead log | nothing | Without a head, a master has no lease and serves no reads. |
 
@@ -20,7 +20,7 @@ const DISK_LOW_BELOW_SEGMENTS: u64 = 32;
 /// Higher, because each change is sent to the whole cluster. Less room has to last for a while.
 const ROOMY_FROM_SEGMENTS: u64 = 40;
 const NO_MORE_COPIES_BELOW_SEGMENTS: u64 = 26;
-const NO_REMOVALS_BELOW_SEGMENTS: u64 = 24;
+const NO_REMOVALS_BELOW_SEGMENTS: u64 = 22;
 const HEADS_ONLY_BELOW_SEGMENTS: u64 = 16;
 
 /// A log's copies do not fall on the disks just as its replicas did, and one that has lost a replica gets three again.
