@@ -17,4 +17,7 @@
 - **The `limit_` test claimed too much.** Its two histories look the same only within one tick. It is now `known_bug_a_small_step_back_can_reverse_two_closes`, with the same scene and a known issue.
 - **`so_is_a_nameless_client_that_greets_as_go_redis_does` expects `-MOVED` again** after a bare `info`. For a while it expected `-CLUSTERDOWN`, which [made ioredis lose writes](../bugs/watch-after-info.md).
 
-No verdict on the other rows is recorded here.
+- **As strict or stricter:** the scenes of the tests' kernel, `ask_first_apart`, those at level 8, and the restored test of steps, whose 8 ms assume ticks of about 4.
+- **The grace** is stricter for confirmed writes, but case D of the guarantees has become wider.
+- **The door's clock** is slightly weaker: its cases with a single reading are gone.
+- **The simulator** is stricter, but the deal that failed was dropped, and its cause not fixed.
