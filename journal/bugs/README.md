@@ -132,6 +132,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [stale-offset-leads](stale-offset-leads.md): A door's dates ran ahead with its crystal
 - [step-reverses-closes](step-reverses-closes.md): A step of the wall clock reversed two closes
 - [correction-ages-a-write](correction-ages-a-write.md): A correction of a door's clock made a write seem older
+- [heir-without-time-drops-writes](heir-without-time-drops-writes.md): An heir without the time left out a write that had no rival
 - [stranger-holds-writes](stranger-holds-writes.md): Wrong logins slowed every write at a proxy
 - [abandoned-head-kept](abandoned-head-kept.md): A backup whose disk had hung kept the file of an empty head
 - [stale-follower-wipes-cluster](stale-follower-wipes-cluster.md): A `follow` that had stalled through a switch wiped the cluster

@@ -5,11 +5,12 @@ use super::{Timed, Verdict};
 use crate::outcome::{Cause, Outcome, Stop, refused};
 use crate::request::Request;
 use crate::view::Effects;
-use scatterback_log::Write;
+use scatterback_log::{Write, dates};
 use scatterback_probes::Mutant;
 use scatterback_protocol::stamp::{LATE, Stamp};
 use scatterback_protocol::{Seq, Slot, Time};
 use scatterback_spec::Role;
+use std::time::Duration;
 
 /// The error for a late write. Every rival is from before `now`, which is on the clock of its stamp.
 pub fn late(now: Time) -> String {
@@ -77,6 +78,13 @@ pub fn judge(request: &mut Request, timed: &Timed, slot: Slot) -> Outcome {
     request.tally.work += written.take_work();
     match verdict {
         Verdict::InTime => return Ok(()),
+        // An heir that cannot measure its margin yet would take any date for a rival's.
+        Verdict::Late
+            if request.standing.is_forwarded
+                && dates::error(request.host.log()) == Duration::MAX =>
+        {
+            return Err(refused("TRYAGAIN this node has yet to learn the time"));
+        }
         Verdict::Late => {}
         Verdict::Unsettled(keys) => {
             let keys = Vec::from_iter(keys.iter().map(Vec::as_slice));
