@@ -26,3 +26,10 @@ A direct client's `FLUSHALL` that has begun spares newer keys only from when the
 
 **The tests** are the proxy's `goodbyes`, the runtime's `no_poll_vouches_for_a_client_whose_goodbye_is_unread_and_its_read_tells_of_the_close`, and `under_tls_only_input_and_an_empty_socket_show_that_a_client_is_there`.
 The simulator and the models have no TLS.
+
+**An independent test of the fix** found a regression and a gap.
+
+- In `tls_stayer`, clients that stayed stalled for 30 s when buffer memory was short. A late write waited for unread input to be decrypted, which the door had no memory to read. It now gets `-LATE` at once, as behind a full socket.
+  Those errors remain, and are a known issue. Heeding acknowledgements again would end them, but would let a client that has said goodbye undo confirmed writes. The test is `under_tls_no_write_waits_for_input_that_there_is_no_memory_to_read`.
+- In `parked_goodbye_takes_job`, blocked workers that had said goodbye took up to 18 of 160 later jobs after a stall. Their sockets were at port threads, and the serving thread hears only of a FIN there.
+  A TLS connection now comes back when it blocks. The test is `a_lent_client_is_to_be_taken_back_when_it_blocks_under_tls`.

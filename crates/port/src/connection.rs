@@ -528,6 +528,12 @@ impl Connection {
         has_room && !self.session.quitting && !self.door.has_input_ended
     }
 
+    /// Only the thread that reads its socket can hear of its goodbye.
+    #[inline]
+    pub fn is_blocked_under_tls(&self) -> bool {
+        self.session.front.wait.is_some() && self.door.visitor.has_tls()
+    }
+
     /// The memory that counts against [`Config::buffer_bytes_max`].
     pub fn footprint(&self) -> usize {
         let queued = self

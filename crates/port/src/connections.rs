@@ -172,7 +172,10 @@ impl Connections {
         let Some(Some(entry)) = self.entries.get_mut(client.0) else {
             return false;
         };
-        if Visible::of(&entry.connection).is_news(before) || entry.connection.door.awaits_look() {
+        if Visible::of(&entry.connection).is_news(before)
+            || entry.connection.door.awaits_look()
+            || entry.connection.door.is_lent && entry.connection.is_blocked_under_tls()
+        {
             self.ready.push(client);
         }
 

@@ -350,7 +350,7 @@ impl Visitor {
             _ if self.seen_at > seen => Verdict::WasThere(self.seen_at),
             (Socket::Reset, _) => Verdict::Gone,
             (Socket::Sealed, Search::Exhausted) => Verdict::There,
-            (Socket::Open | Socket::Sealed, _) | (Socket::Full, Search::GoesOn) => {
+            (Socket::Open, _) | (Socket::Full | Socket::Sealed, Search::GoesOn) => {
                 Verdict::Undecided
             }
             _ if self.heeds_acknowledgements()
@@ -359,7 +359,9 @@ impl Visitor {
                 Verdict::Undecided
             }
             (Socket::Full, Search::Exhausted) => Verdict::There,
-            (Socket::Full, Search::NoMemory) | (Socket::HungUp, _) => Verdict::Gone,
+            (Socket::Full | Socket::Sealed, Search::NoMemory) | (Socket::HungUp, _) => {
+                Verdict::Gone
+            }
         }
     }
 

@@ -2,8 +2,9 @@
 //!
 //! A proxy whose client is still there repeats a flush that has left keys. The flush is complete once each key has
 //! been deleted or absent in some pass. So only those count that every pass has left, and they are kept for the next.
+//! If a request may have moved something out of one of those, the next pass counts every key that it leaves.
 
-use super::{Class, FLUSHES_MAX, KEPT_MAX, Timed, Verdict, admission};
+use super::{Class, FLUSHES_MAX, KEPT_MAX, Named, Timed, Verdict, admission};
 use crate::departed::Wanted;
 use crate::host::Writes;
 use crate::outcome::{Cause, Outcome, Stop};
@@ -14,6 +15,10 @@ use scatterback_protocol::stamp::{GRACE, Watermark};
 use scatterback_protocol::{Slot, Time};
 use scatterback_resp::slot::SlotRange;
 use std::collections::VecDeque;
+use std::time::Duration;
+
+/// A flush whose last pass has begun so long ago is forgotten.
+const REMEMBERED_FOR: Duration = Duration::from_secs(60);
 
 /// What the passes of some recent flushes have left, the latest last. To forget one costs only another pass.
 #[derive(Default)]
@@ -28,6 +33,9 @@ struct Left {
     /// A pass has ended, and has left no others.
     is_whole: bool,
     has_overflowed: bool,
+    /// Since the last pass began, what these keys held may have got into another.
+    has_leaked: bool,
+    began: Time,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -44,14 +52,31 @@ impl Leftovers {
         self.0.iter_mut().rfind(|it| it.flush == flush)
     }
 
-    fn begin_pass(&mut self, flush: Flush) {
-        if self.of(flush).is_none() {
+    /// A request has taken effect. A trade's share names only some of its keys.
+    #[inline]
+    pub(super) fn note_request(&mut self, named: &Named, is_share: bool, now: Time) {
+        if !self.0.is_empty() && (is_share || named.hashes().len() > 1) {
+            self.0.retain_mut(|left| {
+                left.has_leaked =
+                    left.has_leaked || named.hashes().any(|it| left.keys.contains(&it));
+                now < left.began + REMEMBERED_FOR
+            });
+        }
+    }
+
+    fn begin_pass(&mut self, flush: Flush, now: Time) {
+        if let Some(left) = self.of(flush) {
+            left.is_whole &= !std::mem::take(&mut left.has_leaked);
+            left.began = now;
+        } else {
             self.0.drain(..self.0.len().saturating_sub(FLUSHES_MAX - 1));
             self.0.push_back(Left {
                 flush,
                 keys: Default::default(),
                 is_whole: false,
                 has_overflowed: false,
+                has_leaked: false,
+                began: now,
             });
         }
     }
@@ -89,7 +114,7 @@ pub fn admit_step(request: &mut Request) -> Outcome<Option<Timed>> {
         }
         if request.standing.is_forwarded {
             let flush = (timed.stamp.writer, timed.stamp.date, request.scope);
-            request.shared.written.leftovers.begin_pass(flush);
+            request.shared.written.leftovers.begin_pass(flush, now);
         }
     }
     let mut noted = timed;
@@ -121,7 +146,7 @@ pub fn fate_of(request: &mut Request, timed: &Timed, slot: Slot, key: &[u8]) -> 
     let Some(left) = left else {
         return Fate::Left;
     };
-    if stamp.is_repeat && left.is_whole && !left.keys.contains(&name) {
+    if stamp.is_repeat && left.is_whole && !left.has_leaked && !left.keys.contains(&name) {
         return Fate::New;
     }
     left.has_overflowed |= left.keys.len() == KEPT_MAX;

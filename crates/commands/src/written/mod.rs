@@ -314,6 +314,7 @@ impl Written {
             .or(self.sent_by)
             .map_or(deed.at, |it| it.min(deed.at));
         let named = &self.named;
+        self.leftovers.note_request(named, deed.trade != 0, now);
         // More would only pass through the ring.
         let fields = named.fields().rev().take(ENTRIES_MAX + 1);
         fields.for_each(|it| self.fields.add(it & !TAKEN, deed, now));

@@ -142,6 +142,7 @@ fn is_calm(it: &Connection, now: Time) -> bool {
         && !it.has_refusals()
         && !it.session.has_hung_up
         && !it.door.is_in_doubt()
+        && !it.is_blocked_under_tls()
         && !it.door.visitor.may_hide_close(now)
         && !it.output.is_cut_off()
         && it.output.released().len() <= HANDOUT_BYTES_MAX

@@ -718,3 +718,23 @@ fn a_link_that_was_reset_before_its_first_request_runs_no_other() {
         assert_eq!(rig.ask("EXISTS k"), expected);
     }
 }
+
+#[test]
+fn a_lent_client_is_to_be_taken_back_when_it_blocks_under_tls() {
+    use scatterback_protocol::side::Lender;
+    for has_tls in [false, true] {
+        let (rig, client) = (&mut Rig::new(), ClientId(1));
+        if has_tls {
+            rig.clients.note_tls(client);
+        }
+        rig.send(1, "PING");
+        assert_eq!(rig.read(1), "+PONG");
+        assert!(rig.clients.is_calm(client));
+        rig.clients.lend(client);
+        while rig.clients.next_ready().is_some() {}
+        rig.clients.receive(client, b"BLPOP jobs 0\r\n");
+        rig.clients.serve(rig.clock, &mut rig.host);
+        assert_eq!(rig.clients.is_calm(client), !has_tls);
+        assert_eq!(rig.clients.next_ready(), has_tls.then_some(client));
+    }
+}

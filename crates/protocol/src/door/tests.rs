@@ -247,3 +247,15 @@ fn under_tls_only_input_and_an_empty_socket_show_that_a_client_is_there() {
         assert_eq!(visitor.after_late(at(150), NOTHING_DUE), verdict);
     }
 }
+
+#[test]
+fn under_tls_no_write_waits_for_input_that_there_is_no_memory_to_read() {
+    let mut visitor = Visitor::new(at(0));
+    visitor.note_tls();
+    visitor.observe(at(220), Sighting::default().under_tls(false, true), at(220));
+    let prospect = Prospect {
+        search: Search::NoMemory,
+        ..NOTHING_DUE
+    };
+    assert_eq!(visitor.after_late(at(150), prospect), Verdict::Gone);
+}

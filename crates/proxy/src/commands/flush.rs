@@ -15,8 +15,8 @@ use crate::request::{Attempts, Kind, Origin};
 use futures_util::{StreamExt, stream};
 use scatterback_client::routing::{NO_TIME, pause};
 use scatterback_client::{Command, Error};
-use scatterback_protocol::Time;
 use scatterback_protocol::stamp::{GRACE, Stamp, Undated};
+use scatterback_protocol::{FeatureLevel, Time};
 use scatterback_resp::frames;
 use scatterback_resp::slot::SlotRange;
 use scatterback_resp::words::Args;
@@ -25,6 +25,10 @@ use std::cell::Cell;
 use std::rc::Rc;
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout_at};
+
+/// A master of release 0.6.0 keeps no keys for a repeat, so under load no dated pass would end the flush. While the
+/// cluster may have one, the pass after so many repeats leaves no key. Other masters need two.
+const DATED_REPEATS_MAX: usize = 4;
 
 struct Flush<'a> {
     pipeline: &'a Rc<Pipeline>,
@@ -93,16 +97,23 @@ impl Flush<'_> {
         let (cluster, origin) = (&*self.pipeline.host.cluster, self.origin);
         // For a repeat, when the client was seen.
         let (mut attempts, mut seen) = (Attempts::new(cluster, slots.first, origin), None);
+        let mut repeats = 0;
         loop {
             let node = attempts.next_node().await?;
             let last = cluster.map().range_from(slots.first).last.min(slots.last);
             let reply = match self
-                .attempt(&mut attempts, node, in_slots(slots.first, last), seen)
+                .attempt(
+                    &mut attempts,
+                    node,
+                    in_slots(slots.first, last),
+                    seen,
+                    repeats,
+                )
                 .await
             {
                 Ok(reply) => reply,
                 Err(error) => {
-                    seen = None;
+                    (seen, repeats) = (None, 0);
                     attempts.pause_after(error, node).await?;
                     continue;
                 }
@@ -111,6 +122,7 @@ impl Flush<'_> {
                 unless_error(reply)?;
             } else if let Some(at) = self.sign_of_life(seen).await {
                 (seen, attempts.retries.in_doubt) = (Some(at), true);
+                repeats += 1;
                 continue;
             } else {
                 self.has_left_keys.set(true);
@@ -118,7 +130,7 @@ impl Flush<'_> {
             let Some(next) = after(last).filter(|&next| next <= slots.last) else {
                 return Ok(());
             };
-            (slots.first, seen) = (next, None);
+            (slots.first, seen, repeats) = (next, None, 0);
             attempts = Attempts::new(cluster, next, origin);
         }
     }
@@ -142,9 +154,15 @@ impl Flush<'_> {
         node: Node,
         mut command: Command,
         seen: Option<Time>,
+        repeats: usize,
     ) -> Result<Vec<u8>, Error> {
         let stamp = attempts.in_time(self.stamp(node, seen)).await;
-        let stamp = stamp.map_err(|error| Kind::Question.weigh(error))?;
+        let mut stamp = stamp.map_err(|error| Kind::Question.weigh(error))?;
+        if repeats > DATED_REPEATS_MAX
+            && !attempts.cluster.home.has_reached(FeatureLevel::RELEASE_0_7)
+        {
+            stamp.seen = Time::NEVER;
+        }
         let is_unsparing = (stamp.undated).is_some_and(|it| seen.is_some() || it == Undated::Open);
         if !is_unsparing {
             let mut word = Vec::new();

@@ -49,6 +49,33 @@ fn a_flush_over_a_slow_link_ends_although_old_and_new_keys_are_written_all_the_t
     assert_eq!(rig.nodes.port.ask("HEXISTS hot old"), ":0");
 }
 
+#[test]
+fn a_flush_deletes_what_is_moved_out_of_a_key_that_it_has_left() {
+    let (rig, mut client) = with_slow_flush();
+    rig.nodes.port.ask("RENAME hot {hot}0");
+    for round in (0..).take_while(|_| !client.has_reply()) {
+        (rig.nodes.port).ask(&format!("RENAME {{hot}}{round} {{hot}}{}", round + 1));
+        sleep(PATIENCE / 10);
+    }
+    assert_eq!(client.read(1), "+OK");
+    assert_eq!(rig.nodes.port.ask("DBSIZE"), ":0");
+}
+
+#[test]
+fn a_flush_ends_at_a_master_of_release_0_6_whose_every_dated_pass_leaves_keys() {
+    let rig = Rig::real(
+        |_| (),
+        |it| {
+            let never = String::from_utf8_lossy(&scatterback_protocol::Time::NEVER.0.to_le_bytes())
+                .into_owned();
+            (it.command.contains("FLUSHALL") && !it.command.contains(&never))
+                .then(|| format!("-{}", scatterback_spec::FLUSH_LEFT_KEYS))
+        },
+    );
+    assert_eq!(rig.connect().ask("FLUSHALL", 1), "+OK");
+    assert!(rig.seen("FLUSHALL").len() > 2);
+}
+
 /// The node's first answer takes a while. Its revision is so old by then, and it makes each change that names it.
 fn changes_made(age: std::time::Duration, has_left: bool) -> usize {
     let revision = AtomicI64::new(5);
