@@ -730,7 +730,7 @@ fn a_lent_client_is_to_be_taken_back_when_it_blocks_under_tls() {
         rig.send(1, "PING");
         assert_eq!(rig.read(1), "+PONG");
         assert!(rig.clients.is_calm(client));
-        rig.clients.lend(client);
+        Lender::lend(&mut rig.clients, client);
         while rig.clients.next_ready().is_some() {}
         rig.clients.receive(client, b"BLPOP jobs 0\r\n");
         rig.clients.serve(rig.clock, &mut rig.host);
