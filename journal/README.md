@@ -202,6 +202,7 @@ master's keys waited until its whole log had been replayed.
 
 ## Checking
 
+- [hunt-for-0.7.0.md](hunt-for-0.7.0.md): what independent tests found in 0.6.0 and in its fixes, and their leads
 - [test-run.md](test-run.md): how the tests share a machine, and what each costs
 - [simulator.md](simulator.md): whole clusters under seeded, repeatable faults
 - [seeds-after-the-fixes.md](seeds-after-the-fixes.md): the ranges of seeds, and what sweeps of them found
@@ -211,6 +212,7 @@ master's keys waited until its whole log had been replayed.
 - [bugs/](bugs/README.md): one file for each bug that a review or an independent test found, and which are still open
 - [what-our-checks-missed.md](what-our-checks-missed.md): why all those had passed our tests
 - [cost-of-the-fixes.md](cost-of-the-fixes.md): what their fixes cost a read and a write
+- [cost-of-the-fixes-in-0.7.0.md](cost-of-the-fixes-in-0.7.0.md): a development build of 0.7.0 beside 0.6.0, with every run
 - [cost-of-0.2.0.md](cost-of-0.2.0.md): release 0.2.0 beside 0.1.0, with every run
 - [cost-of-0.3.0.md](cost-of-0.3.0.md): release 0.3.0 beside 0.1.0, with every run
 - [cost-of-0.5.0.md](cost-of-0.5.0.md): the fixes of release 0.5.0 beside 0.4.0, with every run

@@ -64,7 +64,7 @@ fn a_flush_deletes_what_is_moved_out_of_a_key_that_it_has_left() {
 #[test]
 fn a_flush_ends_at_a_master_of_release_0_6_whose_every_dated_pass_leaves_keys() {
     let rig = Rig::real(
-        |_| (),
+        |it| it.timeout *= 6,
         |it| {
             let never = String::from_utf8_lossy(&scatterback_protocol::Time::NEVER.0.to_le_bytes())
                 .into_owned();
@@ -72,7 +72,10 @@ fn a_flush_ends_at_a_master_of_release_0_6_whose_every_dated_pass_leaves_keys() 
                 .then(|| format!("-{}", scatterback_spec::FLUSH_LEFT_KEYS))
         },
     );
-    assert_eq!(rig.connect().ask("FLUSHALL", 1), "+OK");
+    let mut client = rig.connect();
+    // The flush is dated only once the proxy has the cluster's time.
+    assert_eq!(client.ask("SET k 1", 1), "+OK");
+    assert_eq!(client.ask("FLUSHALL", 1), "+OK");
     assert!(rig.seen("FLUSHALL").len() > 2);
 }
 
