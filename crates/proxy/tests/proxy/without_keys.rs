@@ -66,6 +66,10 @@ fn a_flush_ends_at_a_master_of_release_0_6_whose_every_dated_pass_leaves_keys() 
     let rig = Rig::real(
         |it| it.timeout *= 6,
         |it| {
+            if it.command == "CLIENT CLUSTER" {
+                let level = format!("\r\n:{}", scatterback_protocol::FeatureLevel::RELEASE_0_7.0);
+                return Some(it.run().replacen(&level, "\r\n:11", 1));
+            }
             let never = String::from_utf8_lossy(&scatterback_protocol::Time::NEVER.0.to_le_bytes())
                 .into_owned();
             (it.command.contains("FLUSHALL") && !it.command.contains(&never))
