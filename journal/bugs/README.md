@@ -12,6 +12,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [left-by-the-new-follow](left-by-the-new-follow.md): Six faults of the rebuilt `follow`
 - [scars-after-the-ending](scars-after-the-ending.md): Slots were refused again after `torn` had ended all refusals
 - [repairs-on-filled-disks](repairs-on-filled-disks.md): Repairs on filled disks stop deletes, and use up the reserve
+- [open-since-0.6.0](open-since-0.6.0.md): Bugs of 0.6.0 that have only an expected failure
 - [all-survivors-are-sources](all-survivors-are-sources.md): Slots that every survivor had handed on got no owner when their last owner died
 - [batch-apart-at-a-lock](batch-apart-at-a-lock.md): A producer's pipeline failed beside many consumers across slots
 - [brief-step-back](brief-step-back.md): A brief step back leaves the cluster's time behind
