@@ -26,7 +26,11 @@ All 8,000 pairs of `torn_transactions` are refused because that segment is lost 
 
 The mends of these last finds were checked only with their finders' scripts, and had no further independent test.
 
-**The audit's `power-cut-confirmed` still fails,** with seeds 71011, 71021 and 71023, three at once on six cores at a load of about 100. The four histories that we could place had keys served up to 18 ms after their dates, where it allows 5. We saw none early, but did not place them all.
+## The checks of 7e039ca2
+
+- The whole test run passed, with 3,160 tests, 2,000 seeds and a roll from 0.6.0 under load. What 0.6.0 had stored opened whole.
+- Fourteen scenarios of the audit passed with seed 90117: 63 promises kept, none broken and 102 unchecked, in 11.6 million requests and 440 faults. The others were not run.
+- **Its `power-cut-confirmed` still fails,** with seeds 71011, 71021 and 71023, three at once on six cores. All 15 illegal histories are of expiring keys. Those that we could place had a key served up to about 30 ms after its date, where it allows 5. We saw none early, but did not place them all.
 
 ## Leads that nobody has followed
 
