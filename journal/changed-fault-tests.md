@@ -800,3 +800,7 @@ Each file lists the changes and their verdicts. Their second and third readers a
 - [dates-by-proof.md](changed-fault-tests/dates-by-proof.md)
 - [margin-for-the-clocks.md](changed-fault-tests/margin-for-the-clocks.md)
 - [dead-logs.md](changed-fault-tests/dead-logs.md)
+
+## The refusals of `follow`
+
+- [follow-refuses.md](changed-fault-tests/follow-refuses.md)

@@ -39,12 +39,12 @@ A process can stall between any check and its `CONFIG SET`, and so raise a fence
 ## What cannot be known
 
 A server that restarts has no fence, since `CONFIG REWRITE` would make a failed switch outlast a restart too. If that happens after the last look, it is the same as a restart just after the switch.
-A *new* `follow --replace` then finds no sign of the switch, and does what it is told. The model found this too, and leaves it out.
-A replica that `follow` has never seen, or cannot reach, is not fenced.
+A *new* `follow --replace` then finds no sign of the switch. It used to do what it was told, and the model left that out. Now [no copy begins in slots that have keys](bugs/replace-after-a-switch.md).
+A replica that `follow` has never seen is not fenced. One that it [cannot reach](bugs/unfenced-replicas.md) makes the switch fail.
 
 ## The model
 
-[It](../testing/model/src/switches.rs) runs two real machines against one record and two servers. Each of its eleven planted flaws has a counterexample.
+[It](../testing/model/src/switches.rs) runs two real machines against one record and two servers. Each of its twelve planted flaws has a counterexample.
 
 ## The storm
 

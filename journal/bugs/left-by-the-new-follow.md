@@ -1,16 +1,18 @@
-# Six faults of the rebuilt `follow`
+# Faults of the rebuilt `follow`
 
-**State:** open. [The known issues](../../docs/known-issues.md) have them, and none has an expected failure yet.
+**State:** fixed in 0.7.0, but for the last two, which [the known issues](../../docs/known-issues.md) have.
 
-**Found by** an independent test of [the new switch](../switchover.md), which lost no confirmed data. The causes are from reading, in `crates/scatterback/src/following`.
+**Found by** an independent test of [the new switch](../switchover.md), which lost no confirmed data. The first two were found by reading. [The unfenced replicas](unfenced-replicas.md) have their own file.
 
-| how it showed | runs | cause | a fix to try |
+| how it showed | cause | fix | test |
 |---|---|---|---|
-| With a Valkey hash of 80 MB under two-field `HEXPIRE`s, a restarted `follow` exits with "request is too large". It is new. | 3 of 3 | `doubts.rs` doubts the whole slot, and writes each key as one change. | Write large keys in parts. |
-| With 0.6.0's rights, a killed switch makes it send `CLIENT UNPAUSE` every second. It is new. | 2 of 2 | `fence.rs` unpauses at every try to lift a fence. | Do so only at the first. |
-| A slow script just after `SORT ... STORE` ends it with `BUSY`. It is new. | 3 of 3 | `session.rs` takes every refusal of a reread as final. | Try again after passing ones. |
-| A replica that announces a host name, or awaits its first sync, stays unfenced with no warning. 0.6.0 fenced none. | 2 of 2 each | `replica.rs` and `stopping.rs` leave them out. | Resolve names, and fence all that the master lists now. |
-| The advice for going back names only the master, so a later failover answers `-NOREPLICAS`. | 2 of 2 | `fence.rs` | Name the replicas. |
-| 0.6.0's interrupted switch passes for a finished one. | 2 of 2 | `fence.rs` knows only recorded connections. | Accept a stage without an owner. |
+| `--promote` named slots that had stopped early or had results yet to be read back, and promoted them. | Only a slot without a position was refused. | All three kinds need `--accept-incomplete`. | `a_copy_that_has_stopped_at_a_command_outlives_its_source`, and two more |
+| With that fix alone, `--promote` would have refused a sound copy after a `SORT ... STORE` across slots. | A change has one position, so the slot that was only read kept the mark of a doubt. | That slot's position is written again at once. | `a_result_that_has_been_read_back_leaves_no_doubt_in_the_slot_that_it_came_from` |
+| With a Valkey hash of 80 MB under two-field `HEXPIRE`s, a restarted `follow` exited with "request is too large". | A successor doubts the whole slot, and wrote each key as one change. | It goes in parts, under the mark of the doubt. The first part deletes the key and begins it anew, since a successor doubts only the keys that exist. | `a_key_that_is_larger_than_any_request_is_copied_anew` |
+| A slow script just after `SORT ... STORE` ended it with `BUSY`. | Every refusal of a reread was final. | Those that pass are tried again. | `a_result_is_read_back_once_the_source_is_no_longer_busy` |
+| With 0.6.0's rights, a killed switch made it send `CLIENT UNPAUSE` every second. | It unpaused at every try to lift a fence. | Only at the first. | `no_switch_follows_while_an_earlier_process_could_still_lift_its_fence` |
+| The advice for going back named only the master. | | It names the replicas. | in `following::switching` |
+| With those rights, the next switch is refused too. | Nothing else shows that the earlier connection is closed. | None. | `known_bug_no_switch_follows_a_killed_one_without_the_right_to_close_connections` |
+| 0.6.0's interrupted switch passes for a finished one. | Only recorded connections are known. | None, since it would be code only for that release. | `known_bug_an_unfinished_switch_of_0_6_0_passes_for_a_finished_one` |
 
-Its leads: chained replicas are probably unfenced, Sentinel's `CONFIG REWRITE` could make a failed switch's fence last, and rereads may slow the stream.
+Leads that nobody has followed: Sentinel's `CONFIG REWRITE` could make a failed switch's fence last, and rereads may slow the stream.

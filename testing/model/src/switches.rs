@@ -65,6 +65,8 @@ pub enum Flaw {
     LeavesLinesOpen,
     /// A slot that must be copied anew loses its origin, and is then not guarded.
     OriginGoesWithPosition,
+    /// A copy begins in a slot that has keys and no stamp, if the source shows no fence.
+    TrustsTheSourcesFence,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -227,7 +229,12 @@ impl Switches {
                 let is_switched = |(at, server): (usize, &Server)| {
                     server.has_slot && server.is_fenced && !state.record.may_have_fenced(addr(at))
                 };
-                if !promotes && state.servers.iter().enumerate().any(is_switched) {
+                let has_other_keys = state.stamp.is_none()
+                    && state.copy != 0
+                    && !self.has(Flaw::TrustsTheSourcesFence);
+                if !promotes
+                    && (has_other_keys || state.servers.iter().enumerate().any(is_switched))
+                {
                     return Ok(Some(Outcome::Failed));
                 }
             }
@@ -518,10 +525,8 @@ impl Model for Switches {
         let ([first, second], may_fail) = (&state.servers, state.faults > 0);
         for (index, it) in state.processes.iter().enumerate() {
             let step = it.machine.step();
-            // To begin on a cluster in use, when a server of the source shows no switch, is what `--replace` is for.
-            let is_new_copy = step == Step::Enrol
-                && state.finished_by.is_some()
-                && state.servers.iter().any(|it| !it.is_fenced);
+            // A cluster that is still empty has nothing to lose.
+            let is_new_copy = step == Step::Enrol && state.finished_by.is_some() && state.copy == 0;
             let is_late_promotion = step == Step::Enrol
                 && index == 1
                 && self.second_goal == Goal::Promote

@@ -184,7 +184,8 @@ impl Writer {
         Ok(found)
     }
 
-    /// Those of these slots that no writer has claimed, sorted. It fails unless they are empty.
+    /// Those of these slots that no writer has claimed, sorted. It fails unless they are empty, since nothing says
+    /// whether they are in use (rule: no-guess-deletes-the-copy).
     pub async fn unused_slots(store: &Store, slots: SlotRange) -> anyhow::Result<Vec<Slot>> {
         let used = Writer::positions(store, slots).await?;
         let is_unused = |slot: &Slot| used.binary_search_by_key(slot, |it| it.0).is_err();
@@ -196,7 +197,8 @@ impl Writer {
         let check = |slot| async move {
             match listing.keys(slot).await?.first() {
                 Some(key) => bail!(
-                    "it has keys already, such as {}. With --replace, all keys of slots {slots} are deleted first",
+                    "it has keys already, such as {}, and may be in use since an earlier switch. \
+                    If none of its keys is needed, delete those of the slots {slots}, as with FLUSHALL",
                     quoted(key)
                 ),
                 None => Ok(()),

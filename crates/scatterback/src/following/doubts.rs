@@ -162,7 +162,7 @@ impl Doubts {
         Ok(())
     }
 
-    fn has_any_in(&self, slot: Slot) -> bool {
+    pub fn has_any_in(&self, slot: Slot) -> bool {
         let keys = self.keys.borrow();
         keys.range((slot, Vec::new())..)
             .next()
@@ -313,11 +313,27 @@ async fn mend_group(
     let mut replies = replies.into_iter();
     for (key, doubt) in group {
         let slot = Slot::of(key);
-        if marks.is_closed() || session.departures.has_left_behind(slot) {
+        let has_ended = || marks.is_closed() || session.departures.has_left_behind(slot);
+        if has_ended() {
             return Ok(false);
         }
-        let commands =
+        let mut commands =
             (doubt.remedy(key, &mut replies, follower.sizes)).with_context(|| failure(key))?;
+        // A large key goes in parts, under the mark of its doubt. The first deletes it and begins it anew, so that a
+        // successor finds it.
+        if commands.len() > 2 {
+            let (last, mut rest) = (commands.split_off(commands.len() - 1), commands.into_iter());
+            let first = Vec::from_iter(rest.by_ref().take(2));
+            for part in [first].into_iter().chain(rest.map(|it| vec![it])) {
+                let position = writer.position(slot);
+                let marked = position.trim_end_matches(IN_DOUBT).to_owned() + IN_DOUBT;
+                writer.write_to(slot, part, &marked).await?;
+                if has_ended() {
+                    return Ok(false);
+                }
+            }
+            commands = last;
+        }
         follower.doubts.remove(key, doubt);
         let old = writer.position(slot);
         let new = follower

@@ -59,10 +59,8 @@ pub async fn run(
         if limits.len() == target.client.nodes().len() {
             check_room(limits, &slot_bytes)?;
         }
-        if !follower.replaces {
-            let unused = Writer::unused_slots(target, follower.slots).await;
-            unused.with_context(|| format!("cannot keep a copy in {}", target.host))?;
-        }
+        let unused = Writer::unused_slots(target, follower.slots).await;
+        unused.with_context(|| format!("cannot keep a copy in {}", target.host))?;
     }
     println!("The source can be followed, and has {keys} keys to copy.");
     Ok(())

@@ -75,7 +75,11 @@ impl Open {
     }
 
     /// Lifts the fence even if it cannot close all these lines, and then returns why not.
-    async fn lift(&mut self, lines: &[Line]) -> anyhow::Result<anyhow::Result<()>> {
+    async fn lift(
+        &mut self,
+        lines: &[Line],
+        may_be_paused: bool,
+    ) -> anyhow::Result<anyhow::Result<()>> {
         let (own, mut closed) = (self.line.clone(), Ok(()));
         for it in lines
             .iter()
@@ -85,7 +89,9 @@ impl Open {
             closed = closed.and(self.link.call(&kill).await.map(drop));
         }
         self.set(false).await?;
-        self.unpause().await;
+        if may_be_paused {
+            self.unpause().await;
+        }
         Ok(closed)
     }
 }
@@ -138,7 +144,7 @@ impl Fences {
 
     /// Lifts what our own lines may have raised. A line that fails is given up, and stays on record.
     pub async fn reopen(&mut self) {
-        let lift = async |mut it: Open| it.lift(&[]).await.is_ok().then_some(it);
+        let lift = async |mut it: Open| it.lift(&[], true).await.is_ok().then_some(it);
         let lifted = join_all(std::mem::take(&mut self.open).into_iter().map(lift)).await;
         self.open = lifted.into_iter().flatten().collect();
     }
@@ -165,7 +171,12 @@ impl Fences {
     }
 
     pub async fn lift(&mut self) {
-        let lifted = join_all(self.open.iter_mut().map(|it| it.lift(&self.recorded))).await;
+        // After the first try, a pause is someone else's.
+        let lift = async |it: &mut Open| {
+            let is_first = !self.troubles.contains_key(&it.line.server);
+            it.lift(&self.recorded, is_first).await
+        };
+        let lifted = join_all(self.open.iter_mut().map(lift)).await;
         for (Open { line, .. }, lifted) in std::mem::take(&mut self.open).into_iter().zip(lifted) {
             let server = line.server;
             match lifted {
@@ -218,8 +229,16 @@ async fn setting(link: &mut Link, name: &str) -> anyhow::Result<i64> {
     (value.parse().ok()).with_context(|| format!("the source has no {name}"))
 }
 
+/// Fails unless this server can be fenced.
+pub async fn visit(follower: &Follower, addr: SocketAddr) -> anyhow::Result<(Link, Look, History)> {
+    let mut link = follower.dial(addr).await?;
+    check_rights(&mut link, addr).await?;
+    let (look, history) = look(follower, &mut link).await?;
+    Ok((link, look, history))
+}
+
 /// Tries all that a switch needs, to no effect.
-pub async fn check_rights(link: &mut Link, server: SocketAddr) -> anyhow::Result<()> {
+async fn check_rights(link: &mut Link, server: SocketAddr) -> anyhow::Result<()> {
     ensure!(
         setting(link, LAG).await? > 0,
         "the writes at {server} cannot be stopped while its {LAG} is 0"
@@ -290,7 +309,7 @@ pub async fn ensure_not_switched_from(
     };
     ensure!(
         value < FENCE || was_on_record || record::read(target).await?.may_have_fenced(server),
-        "{server} has been switched from, so a cluster may have newer data. To use it again, send it CONFIG SET {SETTING} {}",
+        "{server} has been switched from, so a cluster may have newer data. To use it again, send it and all its replicas CONFIG SET {SETTING} {}",
         value % FENCE
     );
     Ok(())

@@ -16,7 +16,7 @@
 //! | `requests` | how `--compare` and `--switch` reach the processes that follow |
 //! | `switch`, `duties` | the two sides of those requests |
 //! | `compare` | checking the copy while the source is written |
-//! | `stopping`, `fence` | stopping the source's writes |
+//! | `stopping`, `fence`, `heirs` | stopping the source's writes |
 //! | `libraries` | functions |
 //! | `dry_run` | `--dry-run` |
 
@@ -26,6 +26,7 @@ mod dry_run;
 mod duties;
 mod effects;
 mod fence;
+mod heirs;
 mod libraries;
 mod marks;
 mod masters;
@@ -85,7 +86,7 @@ pub struct Flags {
     /// Follow only these slots, so that several machines can share the work
     #[arg(long, default_value = "0-16383", value_name = "FIRST-LAST", value_parser = slot_range)]
     slots: SlotRange,
-    /// Delete whatever else the cluster has in these slots. Otherwise they must be empty at first
+    /// Let an unfinished copy be deleted for another source or an empty one, together with any other keys in its slots
     #[arg(long)]
     replace: bool,
     /// Only name the keys and commands that the cluster cannot take. Without --cluster, that assumes the default limits
@@ -100,7 +101,7 @@ pub struct Flags {
     /// Make the copy ready for use as it is, because the source is gone
     #[arg(long, group = "task")]
     promote: bool,
-    /// Let --promote go on although some slots lack keys, as during a first copy
+    /// Let --promote go on although some slots lack keys or writes, as during a first copy or a migration
     #[arg(long, requires = "promote")]
     accept_incomplete: bool,
 }
@@ -123,7 +124,7 @@ struct Follower {
     has_followed: Cell<bool>,
     doubts: Doubts,
     /// All that a lone source has been seen to have. One that is made a master is no longer listed there.
-    replicas: RefCell<BTreeSet<SocketAddr>>,
+    replicas: RefCell<BTreeSet<Host>>,
     changing_libraries: tokio::sync::Mutex<()>,
 }
 

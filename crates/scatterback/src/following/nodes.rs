@@ -18,6 +18,7 @@ pub struct Nodes {
 pub struct Node {
     id: String,
     addr: Option<SocketAddr>,
+    is_connected: bool,
     /// The id of the one that it replicates.
     master: Option<String>,
     slots: Vec<SlotRange>,
@@ -39,7 +40,7 @@ pub struct Departures {
 
 impl Node {
     fn parse(line: &str) -> Option<(bool, Node)> {
-        let [id, addrs, flags, master, _, _, _, _, slots @ ..] =
+        let [id, addrs, flags, master, _, _, _, link, slots @ ..] =
             &Vec::from_iter(line.split(' '))[..]
         else {
             return None;
@@ -50,6 +51,7 @@ impl Node {
             id: id.to_string(),
             addr: (ip.parse().ok().zip(port.parse().ok()))
                 .map(|(ip, port)| SocketAddr::new(ip, port)),
+            is_connected: *link == "connected",
             master: flags.contains("slave").then(|| master.to_string()),
             slots: slots.iter().filter_map(|it| slot_range(it).ok()).collect(),
             migrating: slots
@@ -80,14 +82,16 @@ impl Nodes {
         Some(Nodes { myself, others })
     }
 
-    /// Its replicas. With `idle`, also the masters that have no slots yet, and their replicas.
-    pub fn heirs(&self, idle: bool) -> impl Iterator<Item = SocketAddr> {
+    /// Its replicas. With `idle`, also the masters that have no slots yet, and their replicas. Each comes with
+    /// whether it is connected.
+    pub fn heirs(&self, idle: bool) -> impl Iterator<Item = (SocketAddr, bool)> {
         let is_heir = move |node: &&Node| {
             let master = node.master.as_ref().unwrap_or(&node.id);
             let is_idle = |it: &Node| it.id == *master && it.slots.is_empty();
             *master == self.myself.id || idle && self.others.iter().any(is_idle)
         };
-        self.others.iter().filter(is_heir).filter_map(|it| it.addr)
+        let heirs = self.others.iter().filter(is_heir);
+        heirs.filter_map(|it| Some((it.addr?, it.is_connected)))
     }
 }
 
@@ -172,7 +176,7 @@ mod tests {
         let slots = nodes.myself.slots_within(slot_range("6-9").unwrap());
         assert_eq!(slots, [6, 8].map(Slot::at));
         assert_eq!(nodes.myself.migrating, [Slot::at(8)]);
-        let ports = |idle| BTreeSet::from_iter(nodes.heirs(idle).map(|it| it.port()));
+        let ports = |idle| BTreeSet::from_iter(nodes.heirs(idle).map(|it| it.0.port()));
         assert_eq!([ports(false), ports(true)], [[3].into(), [3, 5, 6].into()]);
     }
 }

@@ -160,11 +160,8 @@ impl Process<'_> {
         let limits = Limits::of_each_node(&target.client).await?;
         let follower = Follower::connect(flags, limits[0].sizes, self.receivers.clone()).await?;
         follower.ensure_not_switched_from(target).await?;
-        if !flags.replace {
-            let unused = Writer::unused_slots(target, flags.slots).await;
-            self.unused =
-                unused.with_context(|| format!("cannot keep a copy in {}", target.host))?;
-        }
+        let unused = Writer::unused_slots(target, flags.slots).await;
+        self.unused = unused.with_context(|| format!("cannot keep a copy in {}", target.host))?;
         self.follower = Some(follower);
         Ok(())
     }
@@ -250,12 +247,11 @@ impl Process<'_> {
             !positions.is_empty(),
             "the cluster has no unfinished copy in the slots {slots}"
         );
-        let has_position = |slot| {
-            positions
-                .binary_search_by_key(&slot, |it| it.0)
-                .is_ok_and(|at| !positions[at].1.is_empty())
+        let position = |slot| match positions.binary_search_by_key(&slot, |it| it.0) {
+            Ok(at) => positions[at].1.clone(),
+            Err(_) => String::new(),
         };
-        self.incomplete(record.stage(slots)?, has_position)?;
+        self.flaws(record.stage(slots)?, position)?;
         for server in BTreeSet::from_iter(record.lines_of(slots).map(|it| it.server)) {
             tracing::warn!(
                 "{server} may refuse writes since a switch that has not ended; see its min-replicas-to-write"
@@ -264,48 +260,40 @@ impl Process<'_> {
         Ok(())
     }
 
-    /// Fails if there are any, unless that has been accepted (rule: no-guess-deletes-the-copy).
-    fn incomplete(
+    /// Names the slots that are incomplete, and fails unless that has been accepted (rule: no-guess-deletes-the-copy).
+    fn flaws(
         &self,
         stage: Option<Stage>,
-        has_position: impl Fn(Slot) -> bool,
-    ) -> anyhow::Result<String> {
-        let slots = runs_text(self.flags.slots.iter().filter(|&it| !has_position(it)));
+        position: impl Fn(Slot) -> String,
+    ) -> anyhow::Result<Vec<String>> {
+        let slots = |has: fn(&str) -> bool| {
+            let slots = runs_text(self.flags.slots.iter().filter(|&it| has(&position(it))));
+            Some(slots).filter(|it| !it.is_empty())
+        };
+        let flaws = [
+            slots(str::is_empty).map(|it| {
+                format!("the slots {it} may lack keys or parts of them, since they were being copied or had to be")
+            }),
+            slots(|it| it == LEFT_BEHIND).map(|it| {
+                format!("the slots {it} lack the source's writes since they began to migrate, or since `scatterback follow` stopped at a command")
+            }),
+            slots(|it| it.ends_with(IN_DOUBT)).map(|it| {
+                format!("in the slots {it}, the last results of sorts, searches or renewals of fields may not be the source's")
+            }),
+        ];
+        let flaws = Vec::from_iter(flaws.into_iter().flatten());
         ensure!(
-            slots.is_empty() || self.flags.accept_incomplete || stage == Some(Stage::Promoting),
-            "the slots {slots} may lack keys or parts of them, since they were being copied or had to be. \
-            If the source cannot be followed again, add --accept-incomplete"
+            flaws.is_empty() || self.flags.accept_incomplete || stage == Some(Stage::Promoting),
+            "{}. If the source cannot be followed again, add --accept-incomplete",
+            flaws.join("; ")
         );
-        Ok(slots)
+        Ok(flaws)
     }
 
     async fn promote(&self) -> anyhow::Result<()> {
         let writer = self.writer();
-        let incomplete = self.incomplete(self.stage, |it| !writer.position(it).is_empty())?;
-        if !incomplete.is_empty() {
-            tracing::warn!("the slots {incomplete} may lack keys or parts of them");
-        }
-        let behind = runs_text(
-            writer
-                .slots()
-                .iter()
-                .filter(|&it| writer.position(it) == LEFT_BEHIND),
-        );
-        if !behind.is_empty() {
-            tracing::warn!(
-                "the slots {behind} lack the source's writes since they began to migrate, or since `scatterback follow` stopped at a command"
-            );
-        }
-        let doubtful = runs_text(
-            writer
-                .slots()
-                .iter()
-                .filter(|&it| writer.position(it).ends_with(IN_DOUBT)),
-        );
-        if !doubtful.is_empty() {
-            tracing::warn!(
-                "in the slots {doubtful}, the last results of sorts, searches or renewals of fields may not be the source's"
-            );
+        for flaw in self.flaws(self.stage, |it| writer.position(it))? {
+            tracing::warn!("{flaw}");
         }
         writer.edit(Edit::Stage(Some(Stage::Promoting))).await?;
         retime_all(writer, &Retiming::ReleaseExcept(0..0)).await?;

@@ -4,10 +4,10 @@ use super::spool::{NO_ROOM, Spool};
 use anyhow::{Context, anyhow, bail};
 use bytes::{Buf, BytesMut};
 use scatterback_client::routing::{Home, Stream, dial, is_denial};
-use scatterback_client::{Command, Options};
+use scatterback_client::{Command, Host, Options};
 use scatterback_resp::frames::{self, Scanner};
 use std::fs::File;
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
@@ -64,8 +64,10 @@ pub struct History {
     pub kept_from: u64,
     pub is_master: bool,
     pub is_failing_over: bool,
+    /// It is a replica whose stream is not running.
+    pub awaits_master: bool,
     /// Those that have a port, as we do not.
-    pub replicas: Vec<SocketAddr>,
+    pub replicas: Vec<Host>,
 }
 
 /// All of a master's data at one offset.
@@ -82,6 +84,10 @@ pub fn passing(why: impl ToString) -> anyhow::Error {
 #[derive(Debug, thiserror::Error)]
 #[error("it offers no replication")]
 pub struct NoReplication;
+
+#[derive(Debug, thiserror::Error)]
+#[error("nothing listens there")]
+pub struct Absent;
 
 impl Master {
     pub fn new(addr: SocketAddr, options: Options) -> Arc<Master> {
@@ -120,12 +126,10 @@ impl Master {
         )
         .await;
         Ok(Link {
-            stream: stream.map_err(|it| {
-                if is_denial(&it) {
-                    it.into()
-                } else {
-                    passing(it)
-                }
+            stream: stream.map_err(|it| match it.kind() {
+                _ if is_denial(&it) => it.into(),
+                ErrorKind::ConnectionRefused => passing(it).context(Absent),
+                _ => passing(it),
             })?,
             master: self,
             input: BytesMut::new(),
@@ -152,6 +156,7 @@ impl History {
             kept_from: before("repl_backlog_first_byte_offset").unwrap_or(u64::MAX),
             is_master: field("role") == Some("master"),
             is_failing_over: field("master_failover_state").is_some_and(|it| it != "no-failover"),
+            awaits_master: field("master_link_status") == Some("down"),
             replicas: info.lines().filter_map(replica).collect(),
         })
     }
@@ -162,10 +167,16 @@ pub fn field<'i>(info: &'i str, name: &str) -> Option<&'i str> {
     (info.lines()).find_map(|it| it.strip_prefix(name)?.strip_prefix(':'))
 }
 
-fn replica(line: &str) -> Option<SocketAddr> {
+fn replica(line: &str) -> Option<Host> {
     let (ip, rest) = line.split_once(":ip=")?.1.split_once(",port=")?;
     let port = rest.split(',').next()?.parse().ok().filter(|&it| it != 0)?;
-    Some(SocketAddr::new(ip.parse().ok()?, port))
+    Some(match ip.parse() {
+        Ok(ip) => SocketAddr::new(ip, port).into(),
+        // What is no name cannot be reached, and must still be counted.
+        Err(_) => (format!("{ip}:{port}").parse())
+            .or(format!("unnamed.invalid:{port}").parse())
+            .ok()?,
+    })
 }
 
 fn refusal(why: &str) -> anyhow::Error {

@@ -26,6 +26,8 @@ use tokio::time::{sleep, timeout};
 
 /// A deletion in the stream of a cluster's master waits for the next look at its slots.
 const BETWEEN_LOOKS: Duration = Duration::from_millis(25);
+/// Refusals of a read that end by themselves, and that the client does not wait out.
+const PASSING: [&str; 3] = ["BUSY ", "MASTERDOWN ", "CLUSTERDOWN "];
 
 pub struct Session<'f> {
     pub follower: &'f Follower,
@@ -145,7 +147,7 @@ impl Session<'_> {
     }
 
     /// Runs one transaction at the master of this key, and returns its offset too, which the stream does not pass
-    /// while the stop exists. None if the master has changed or does not answer.
+    /// while the stop exists. None if the master has changed, or cannot answer now.
     pub async fn read(
         &self,
         key: &[u8],
@@ -157,7 +159,9 @@ impl Session<'_> {
         let asked = self.follower.source.client.transaction(&commands);
         let mut replies = match timeout(100 * TICK, asked).await {
             Ok(Ok(replies)) => replies,
-            Ok(Err(error @ Error::Server(_))) => return Err(error.into()),
+            Ok(Err(Error::Server(why))) if !PASSING.iter().any(|it| why.starts_with(it)) => {
+                return Err(Error::Server(why).into());
+            }
             _ => return Ok(None),
         };
         let info = replies.pop().and_then(Reply::into_bytes);

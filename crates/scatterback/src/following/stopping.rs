@@ -1,17 +1,16 @@
 //! The last steps of a switch, for which the source's writes stop (rule: a-switch-is-proven).
 
+use super::doubts;
 use super::fence::{self, Fences};
+use super::heirs::{self, Heirs};
 use super::masters::Masters;
-use super::nodes::Nodes;
-use super::replica::{History, Link, TICK};
-use super::{Follower, doubts};
+use super::replica::{Link, TICK};
 use crate::copying::deadlines::{Held, Retiming};
 use crate::copying::{Store, record};
 use anyhow::{Context, anyhow, bail, ensure};
-use futures_util::future::{join_all, try_join_all};
-use scatterback_switchover::proof::{Copied, Look};
+use futures_util::future::try_join_all;
+use scatterback_switchover::proof::Copied;
 use scatterback_switchover::{Edit, Stage, Step};
-use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
@@ -23,8 +22,8 @@ const PATIENCE: Duration = Duration::from_secs(15);
 /// The servers that a switch stops.
 pub struct Servers {
     masters: Vec<SocketAddr>,
-    /// Those that could take a master's place or slots at any moment.
-    heirs: Vec<SocketAddr>,
+    heirs: Heirs,
+    is_whole: bool,
     /// Those that a switch of other slots has fenced for good.
     fenced: Vec<SocketAddr>,
 }
@@ -52,31 +51,18 @@ impl Servers {
         let (follower, target) = (masters.follower, masters.writer.store());
         let addrs = Vec::from_iter(follower.shares().into_keys());
         let visit = async |&addr| {
-            let (mut link, look, history) = visit(follower, addr).await?;
+            let (mut link, look, history) = fence::visit(follower, addr).await?;
             look.is_fit(true).map_err(|why| anyhow!("{addr} {why}"))?;
             compare_clocks(&mut link, addr, target).await?;
             follower.meet(&history);
-            let heirs = match follower.is_lone() {
-                true => follower.replicas.borrow().clone(),
-                false => Nodes::read(&mut link).await?.heirs(is_whole).collect(),
-            };
-            anyhow::Ok((look, heirs))
+            let named = heirs::named_by(follower, (&mut link, &history), is_whole).await?;
+            anyhow::Ok((history, named))
         };
-        let mut found = try_join_all(addrs.iter().map(visit)).await?;
-        let mut heirs =
-            BTreeSet::from_iter(found.iter_mut().flat_map(|it| std::mem::take(&mut it.1)));
-        heirs.retain(|it| !addrs.contains(it));
-        let heirs = join_all(
-            heirs
-                .iter()
-                .map(|&it| heir(follower, it, &found[0].0.history)),
-        )
-        .await;
-        let heirs = heirs.into_iter().filter_map(Result::transpose);
-        let heirs = heirs.collect::<anyhow::Result<Vec<_>>>()?;
+        let said = try_join_all(addrs.iter().map(visit)).await?;
         let mut servers = Servers {
+            heirs: Heirs::find(follower, &addrs, said).await?,
             masters: addrs,
-            heirs,
+            is_whole,
             fenced: Vec::new(),
         };
         servers.await_open(target, fences).await?;
@@ -95,7 +81,7 @@ impl Servers {
     }
 
     fn all(&self) -> impl Iterator<Item = SocketAddr> {
-        self.masters.iter().chain(&self.heirs).copied()
+        self.masters.iter().chain(&self.heirs.addrs).copied()
     }
 
     /// No line of an earlier switch may be left, since that could lift the fence of this one.
@@ -112,40 +98,6 @@ impl Servers {
             }
         }
         Ok(())
-    }
-}
-
-async fn visit(follower: &Follower, addr: SocketAddr) -> anyhow::Result<(Link, Look, History)> {
-    let mut link = follower.dial(addr).await?;
-    fence::check_rights(&mut link, addr).await?;
-    let (look, history) = fence::look(follower, &mut link).await?;
-    Ok((link, look, history))
-}
-
-/// None if it is no part of the source any more, or cannot be fenced.
-async fn heir(
-    follower: &Follower,
-    addr: SocketAddr,
-    followed: &str,
-) -> anyhow::Result<Option<SocketAddr>> {
-    match visit(follower, addr).await {
-        Ok((_, _, history))
-            if follower.is_lone()
-                && history.id != followed
-                && history.parent.as_ref().is_none_or(|it| it.0 != followed) =>
-        {
-            Ok(None)
-        }
-        Ok((_, look, _)) => {
-            look.is_fit(false).map_err(|why| anyhow!("{addr} {why}"))?;
-            Ok(Some(addr))
-        }
-        Err(error) => {
-            tracing::warn!(
-                "{addr} cannot be fenced, and would take writes if it became a master: {error:#}"
-            );
-            Ok(None)
-        }
     }
 }
 
@@ -248,8 +200,9 @@ impl<'s, 'f> Stopping<'s, 'f> {
                 .all(|it| self.servers.masters.contains(&it.master.addr)),
             changed
         );
+        let (servers, all) = (&self.servers, Vec::from_iter(self.servers.all()));
         let prove = async |(addr, link): (SocketAddr, &mut Link)| {
-            let (look, mut copied) = (fence::look(follower, link).await?.0, None);
+            let ((look, history), mut copied) = (fence::look(follower, link).await?, None);
             if let Some(session) = sessions.iter().find(|it| it.master.addr == addr) {
                 let has_all = session.reaches(&look.history, look.offset).await;
                 copied = Some(Copied {
@@ -258,9 +211,15 @@ impl<'s, 'f> Stopping<'s, 'f> {
                     offset: if has_all { look.offset } else { 0 },
                 });
             }
-            look.proves(copied).map_err(|why| anyhow!("{addr} {why}"))
+            look.proves(copied).map_err(|why| anyhow!("{addr} {why}"))?;
+            match copied.is_some() || follower.is_lone() {
+                true => heirs::named_by(follower, (link, &history), servers.is_whole).await,
+                false => Ok(Default::default()),
+            }
         };
-        try_join_all(self.servers.all().zip(&mut self.links).map(prove)).await?;
+        for named in try_join_all(servers.all().zip(&mut self.links).map(prove)).await? {
+            servers.heirs.ensure_all(&named, &all)?;
+        }
         writer.flush().await?;
         ensure!(
             follower.writes.get() == self.writes

@@ -2,7 +2,7 @@
 
 use super::effects::{self, Effect, Write};
 use super::libraries;
-use super::position::{Point, Position};
+use super::position::{IN_DOUBT, Point, Position};
 use super::replica::TICK;
 use super::session::Session;
 use crate::copying::Change;
@@ -258,12 +258,21 @@ impl<'s> Applier<'s> {
         follower.commands.update(|it| it + writes.len() as u64);
         writes.iter().for_each(|it| follower.doubts.note(it));
         let position = follower.doubts.mark(self.position.text(), &slots);
+        // A change has one position for all its slots.
+        let mut sound = Vec::new();
+        if position.ends_with(IN_DOUBT) {
+            sound.extend(slots.iter().filter(|&&it| !follower.doubts.has_any_in(it)));
+        }
         let change = Change {
             slots,
             commands: writes.into_iter().map(|it| it.command).collect(),
             position,
         };
-        self.session.writer.write(change).await
+        self.session.writer.write(change).await?;
+        for slot in sound {
+            self.write_position(slot).await?;
+        }
+        Ok(())
     }
 
     async fn clear(&mut self, ranges: &[SlotRange]) -> anyhow::Result<()> {

@@ -47,6 +47,7 @@ fn each_flaw_has_a_counterexample() {
         (TakesAgainUnasked, UNTOUCHED),
         (ChecksBeforeTicket, UNTOUCHED),
         (ClaimsUnchecked, UNTOUCHED),
+        (TrustsTheSourcesFence, UNTOUCHED),
         (StopOutlivesTake, WHOLE),
         (ForgetsHeirs, WHOLE),
         (TrustsRoles, WHOLE),

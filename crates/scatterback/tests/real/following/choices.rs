@@ -2,8 +2,9 @@
 
 use super::scene::Scene;
 use super::{FINISHED, FOLLOWS, await_saved, command, fails, run_until};
-use crate::harness::eventually;
+use crate::harness::{TIMEOUT, eventually};
 use crate::snapshots::{assert_same, read_cluster, run, succeed};
+use crate::traffic::connect;
 use redis::cmd;
 use scatterback_protocol::Slot;
 
@@ -38,12 +39,10 @@ fn a_result_that_a_process_could_not_read_back_is_read_by_the_next_or_named_by_a
         running.await_failure("cannot copy \"{a}sorted\" anew");
         scene.write("ACL SETUSER default +dump");
         if promotes {
-            let (code, said) = run(&mut scene.follow("--promote"));
-            assert!(
-                code == 0
-                    && said.contains(&format!("in the slots {slot}-{slot}, the last results")),
-                "{said}"
-            );
+            let flaw = format!("in the slots {slot}-{slot}, the last results");
+            fails(scene.follow("--promote"), &flaw);
+            let (code, said) = run(&mut scene.follow("--promote --accept-incomplete"));
+            assert!(code == 0 && said.contains(&flaw), "{said}");
         } else {
             // So it could be if our nodes had chosen otherwise.
             scene.query::<()>("LSET {a}sorted 0 other");
@@ -55,6 +54,66 @@ fn a_result_that_a_process_could_not_read_back_is_read_by_the_next_or_named_by_a
             });
         }
     }
+}
+
+#[test]
+fn a_result_that_has_been_read_back_leaves_no_doubt_in_the_slot_that_it_came_from() {
+    let mut scene = Scene::new();
+    let (from, to) = (scene.source.addr, scene.target.cluster.client_addrs());
+    let running = run_until(FOLLOWS, command(from, &to, ""));
+    scene.write("RPUSH list 2 1; SORT list STORE sorted");
+    succeed(&mut command(from, &to, "--compare"));
+    drop(running);
+    succeed(&mut command(from, &to, "--promote"));
+}
+
+#[test]
+fn a_result_is_read_back_once_the_source_is_no_longer_busy() {
+    let mut scene = Scene::new();
+    let mut running = scene.begin("");
+    scene.write("CONFIG SET busy-reply-threshold 1; RPUSH {a}list 2 1");
+    running.pause();
+    scene.write("SORT {a}list STORE {a}sorted");
+    let mut other = connect(scene.source.addr, TIMEOUT).unwrap();
+    let script = cmd("EVAL")
+        .arg(("while true do end", 0))
+        .get_packed_command();
+    other.send_packed_command(&script).unwrap();
+    eventually("the source is busy", || {
+        let reply = cmd("PING").exec(&mut scene.source.connection);
+        reply.err().ok_or(())
+    });
+    running.wake();
+    eventually("the result has been stored", || {
+        let exists = scene.query::<bool>("EXISTS {a}sorted");
+        exists.then_some(()).ok_or(())
+    });
+    // A busy source answers no `INFO`, so it cannot say that it has refused the read.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    scene.write("SCRIPT KILL");
+    succeed(&mut scene.follow("--compare"));
+    running.assert_alive();
+}
+
+#[test]
+fn a_key_that_is_larger_than_any_request_is_copied_anew() {
+    let mut scene = Scene::new();
+    let fill = "for i = 1, 70 do redis.call('HSET', KEYS[1], i, string.rep('x', 1000000)) end";
+    (cmd("EVAL").arg((fill, 1, "{a}large")))
+        .exec(&mut scene.source.connection)
+        .unwrap();
+    let running = scene.begin("");
+    scene.write("ACL SETUSER default -dump; RPUSH {a}list 2 1; SORT {a}list STORE {a}sorted");
+    running.await_failure("cannot copy \"{a}sorted\" anew");
+    scene.write("ACL SETUSER default +dump");
+    // The next process doubts all keys of the slot.
+    scene.query::<()>("HDEL {a}large 70");
+    let mut running = scene.begin("");
+    eventually("it has been read back", || {
+        running.assert_alive();
+        let length = scene.query::<u32>("HLEN {a}large");
+        (length == 70).then_some(()).ok_or(length)
+    });
 }
 
 #[test]

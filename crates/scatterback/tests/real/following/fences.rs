@@ -3,7 +3,7 @@
 use super::scene::{Scene, own_key};
 use super::{FINISHED, FOLLOWS, LIBRARY, await_saved, command, fails, run_until};
 use crate::harness::eventually;
-use crate::snapshots::{empty_cluster, say, succeed};
+use crate::snapshots::{empty_cluster, run, say, succeed};
 use crate::valkey::{Valkey, ValkeyCluster, id};
 use redis::cmd;
 use rustix::process::Signal;
@@ -186,7 +186,13 @@ fn no_switch_follows_while_an_earlier_process_could_still_lift_its_fence() {
     scene.withdraw();
     let second = run_until(FOLLOWS, command(&from, &to, &flags));
     await_no_fence(&mut scene.source);
+    // Each request makes it try again, which must not end the pauses of others.
+    scene.write("CONFIG RESETSTAT");
     fails(scene.follow("--switch"), "allow +client|kill");
+    let mut statistics = cmd("INFO");
+    let statistics = statistics.arg("commandstats");
+    let statistics: String = statistics.query(&mut scene.source.connection).unwrap();
+    assert!(!statistics.contains("unpause"), "{statistics}");
     scene.write("ACL SETUSER copier +client|kill");
     succeed(&mut scene.follow("--switch"));
     second.await_end(0, FINISHED);
@@ -224,6 +230,35 @@ fn known_bug_a_failover_without_a_real_replica_pauses_the_source() {
     drop(cmd("FAILOVER").exec(&mut scene.source.connection));
     let info: String = cmd("INFO").query(&mut scene.source.connection).unwrap();
     assert!(info.contains("no-failover"), "it waits for a replica");
+}
+
+#[test]
+#[should_panic = "allow +client|kill"]
+fn known_bug_no_switch_follows_a_killed_one_without_the_right_to_close_connections() {
+    let mut scene = Scene::new();
+    scene.write("ACL SETUSER default -client|kill");
+    let killed = scene.begin("");
+    scene.release();
+    scene.ask(3, "stop");
+    drop(killed);
+    scene.withdraw();
+    let _running = scene.begin("");
+    let (code, said) = run(&mut scene.follow("--switch"));
+    assert_eq!(code, 0, "{said}");
+}
+
+#[test]
+#[should_panic = "has been switched from"]
+fn known_bug_an_unfinished_switch_of_0_6_0_passes_for_a_finished_one() {
+    let (mut scene, slot) = (Scene::new(), Slot::of(b"a"));
+    // That release has a stage on record, but no owner and no connections.
+    let stage = (own_key("stages"), format!("{slot}-{slot}"), "released 0");
+    eventually("the stage is on record", || {
+        (cmd("HSET").arg(&stage)).exec(&mut scene.target.stock_client())
+    });
+    scene.write("CONFIG SET min-replicas-to-write 1000000");
+    let _running = scene.begin("");
+    await_no_fence(&mut scene.source);
 }
 
 fn await_no_fence(server: &mut Valkey) {

@@ -21,8 +21,28 @@ fn a_copy_that_has_stopped_at_a_command_outlives_its_source() {
     running.await_failure("database 1");
     scene.write(RESTART);
     Running::start(&mut scene.follow("")).await_failure("may have the only copy");
-    succeed(&mut scene.follow("--promote"));
+    fails(scene.follow("--promote"), "lack the source's writes");
+    succeed(&mut scene.follow("--promote --accept-incomplete"));
     assert_eq!(scene.query::<u32>("GET {a}1"), 1);
+}
+
+#[test]
+fn a_cluster_in_use_is_not_replaced_by_a_source_that_shows_no_fence() {
+    for task in ["--switch", "--promote"] {
+        let mut scene = Scene::new();
+        scene.write("SET {a}1 old");
+        let running = scene.begin("--replace");
+        succeed(&mut scene.follow(task));
+        running.await_exit();
+        scene.query::<()>("MSET {a}1 new {a}2 new");
+        scene.write("CONFIG SET min-replicas-to-write 0");
+        Running::start(&mut scene.follow("--replace")).await_failure("may be in use");
+        fails(scene.follow("--replace --dry-run"), "may be in use");
+        assert_eq!(scene.query::<Vec<String>>("MGET {a}1 {a}2"), ["new"; 2]);
+        scene.query::<()>("FLUSHALL SYNC");
+        let _running = scene.begin("");
+        assert_eq!(scene.query::<String>("GET {a}1"), "old");
+    }
 }
 
 #[test]
@@ -71,11 +91,13 @@ fn a_slot_keeps_the_keys_that_have_migrated_until_it_is_copied_anew() {
         assert_eq!(cmd("WAIT").arg((1, 0)).query(&mut giver), Ok(1));
     });
     drop((running, source));
-    let (code, said) = run(&mut command(from, &to, "--promote"));
-    assert!(
-        code == 0 && said.contains(&format!("the slots {slot}-{slot} lack")),
-        "{said}"
-    );
+    for (flags, expected) in [("--promote", 1), ("--promote --accept-incomplete", 0)] {
+        let (code, said) = run(&mut command(from, &to, flags));
+        assert!(
+            code == expected && said.contains(&format!("the slots {slot}-{slot} lack")),
+            "{said}"
+        );
+    }
     assert_eq!(query::<Vec<u32>>(&target, "MGET {b}1 {b}2"), [1, 2]);
 }
 

@@ -3,6 +3,7 @@
 mod choices;
 mod fences;
 mod guards;
+mod heirs;
 mod relays;
 mod running;
 mod scene;

@@ -205,7 +205,7 @@ impl Storm {
         processes
     }
 
-    /// It leaves the source open for the next round.
+    /// It leaves the source open and the cluster empty for the next round.
     fn judge(&mut self, mut processes: Vec<Running>) {
         assert_eq!(processes.pop().unwrap().await_exit().0, Some(0));
         std::thread::sleep(Duration::from_millis(2 * SHORT_LIFE_MS));
@@ -226,6 +226,7 @@ impl Storm {
         for server in &mut self.servers {
             say(&mut server.connection, "CONFIG SET min-replicas-to-write 0");
         }
+        query::<()>(&self.target, "FLUSHALL SYNC");
     }
 
     fn follow(&mut self, flags: &str) -> Command {

@@ -61,7 +61,7 @@ fn the_manuals_commands_move_data_in_and_out_again() {
     );
     fails(
         command(source.addr, &target.cluster.client_addrs(), "--replace"),
-        "has been switched from",
+        "has been switched from, so a cluster may have newer data. To use it again, send it and all its replicas",
     );
 }
 
