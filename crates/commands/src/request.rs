@@ -238,6 +238,7 @@ impl<'a> Request<'a> {
         }
         let mut call = self.call(slot, final_above);
         let (slot_if_any, slot, first_micros) = (slot, slot.unwrap_or_default(), call.keys.micros);
+        let expiry_ms = call.keys.expiry_ms;
         // Writing adds work without checking the limit, so that is checked once more at the end.
         let result = body(&mut call).and_then(|result| call.keys.charge(0).map(|()| result));
         let result = result.and_then(|result| {
@@ -260,14 +261,16 @@ impl<'a> Request<'a> {
             return Err(try_again(TIME_UNKNOWN));
         }
         let has_ended = matches!(result, Ok(_) | Err(Stop::Error(_)));
-        // A request that reads `TIME` has one time, which is later in each run. So it too waits only once.
         if passed_ms > self.shared.confirmed_ms
             && has_ended
-            && !((micros.is_some() || self.session.front.reruns.reads_time)
-                && self.session.freshness.has_waited_for_expiry(self.host))
-            && !Mutant::ExpiryUnconfirmed.is_on()
+            && self.awaits_jurors(passed_ms, micros.is_some())
         {
-            self.session.freshness.renew(self.host);
+            return Err(Stop::Held(slot, Cause::Unconfirmed));
+        }
+        if self.shared.spread_ms > 0
+            && has_ended
+            && (effects.first_expiry_ms).is_some_and(|it| self.awaits_bounds(it, expiry_ms))
+        {
             return Err(Stop::Held(slot, Cause::Unconfirmed));
         }
         if has_two_times
@@ -350,6 +353,32 @@ impl<'a> Request<'a> {
         let written = (!needs_no_append || is_repeated).then_some(slot);
         (publications.into_iter()).for_each(|it| self.publish(it, written));
         Ok(result)
+    }
+
+    /// For a run that has found a deadline passed which is later than the jurors' last confirmation.
+    #[cold]
+    fn awaits_jurors(&mut self, passed_ms: u64, has_read_time: bool) -> bool {
+        let (reruns, freshness) = (&self.session.front.reruns, &mut self.session.freshness);
+        let goes_on = (has_read_time || reruns.reads_time)
+            && freshness.has_waited_in_vain(passed_ms, self.host)
+            || Mutant::ExpiryUnconfirmed.is_on();
+        if !goes_on {
+            freshness.renew(self.host);
+        }
+        !goes_on
+    }
+
+    /// For a run that has taken this deadline to be still ahead. If it lies between the bounds of the time, nobody knows
+    /// that, so the request waits until it has surely passed (rule: clocks-are-outvoted).
+    fn awaits_bounds(&mut self, deadline_ms: u64, expiry_ms: u64) -> bool {
+        // The request had arrived by the time that it goes by.
+        let [arrived_ms, latest_ms] = [expiry_ms.min(self.clock.wall_ms), self.clock.wall_ms]
+            .map(|it| it.saturating_add(self.shared.spread_ms));
+        // A time that is kept would never get there.
+        (expiry_ms < deadline_ms && deadline_ms <= arrived_ms)
+            && self.session.front.reruns.kept_since().is_none()
+            && !Mutant::AliveBetweenBounds.is_on()
+            && (self.session.freshness).awaits_bounds(deadline_ms, latest_ms, self.host)
     }
 
     #[inline(always)]

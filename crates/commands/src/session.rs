@@ -103,11 +103,8 @@ pub enum Stage {
     AwaitingMap {
         since: Time,
     },
-    /// It waits for other nodes to hear of subscriptions. The ticket is that of `CLIENT CATCHUP`.
-    Subscribing {
-        until: Time,
-        ticket: u64,
-    },
+    /// It waits for other nodes to hear of subscriptions, until then. The number is the ticket of `CLIENT CATCHUP`.
+    Subscribing(Box<(Time, u64)>),
 }
 
 /// What stays the same for as long as a connection is open.

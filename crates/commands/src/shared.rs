@@ -29,6 +29,8 @@ use std::time::Duration;
 
 /// `TIME` goes back only if it is so far ahead of the time by which keys expire.
 const TIME_LEAD_MAX_US: u64 = 3000;
+/// No request waits longer to learn whether a key has expired. Beyond that, the key expires late.
+const SPREAD_MAX_MS: u64 = 100;
 
 /// What an operator can set about the client port.
 #[derive(Clone, Debug)]
@@ -78,6 +80,8 @@ pub struct Shared {
     /// The time of the jurors' last confirmation, by which keys expire. Only their answers show a leap of the clock
     /// (rule: clocks-are-outvoted).
     pub(crate) confirmed_ms: u64,
+    /// By how much the time can be later than that by which keys expire, as far as a request waits for that.
+    pub(crate) spread_ms: u64,
     /// What `TIME` shows next, in microseconds of the time by which keys expire. A turn reads the clock only once, but
     /// scripts name things after that, so no two requests are shown the same.
     pub(crate) time_us: u64,
@@ -142,6 +146,7 @@ impl Shared {
         let watermark_ms = host.map().map_or(0, |it| it.expiry_watermark_ms);
         let confirmed_ms = wall_ms.saturating_sub(unconfirmed.as_millis() as u64);
         self.confirmed_ms = confirmed_ms.max(watermark_ms.min(wall_ms));
+        self.spread_ms = host.latest_ms().saturating_sub(wall_ms).min(SPREAD_MAX_MS);
         let exact_us = host.steady_clock().map_or(now.0, |it| it.at(now).0) / 1000;
         let time_us = wall_ms.saturating_mul(1000).saturating_add(exact_us % 1000);
         if !(time_us..time_us.saturating_add(TIME_LEAD_MAX_US)).contains(&self.time_us) {

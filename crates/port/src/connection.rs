@@ -692,10 +692,8 @@ impl Connection {
 
     /// When to run the front request again at the latest. None if it has been held for long enough.
     fn hold_until(&mut self, cause: Cause, now: Time) -> Option<Time> {
-        if let (Cause::Announcing, Stage::Subscribing { until, .. }) =
-            (cause, &self.session.front.stage)
-        {
-            return Some(*until);
+        if let (Cause::Announcing, Stage::Subscribing(wait)) = (cause, &self.session.front.stage) {
+            return Some(wait.0);
         }
         // The logins on a proxy's link are those of many clients, and wait together.
         if cause == Cause::Guessing && !self.session.no_hold {

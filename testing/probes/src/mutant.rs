@@ -98,6 +98,8 @@ listed_enum! {
         MiddleOfSlowAnswers,
         /// A lifetime counts from the least that the time can be (rule: clocks-are-outvoted).
         LifetimeFromLowerBound,
+        /// A key counts as alive while its deadline is between the bounds of the time (rule: clocks-are-outvoted).
+        AliveBetweenBounds,
         /// The calendar follows most wall clocks when they step ahead (rule: only-dates-follow-wall-clocks).
         CalendarStepsAhead,
         /// A write gets its deadline before it is confirmed (rule: clocks-are-outvoted).

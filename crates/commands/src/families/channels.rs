@@ -353,7 +353,7 @@ pub fn catch_up(request: &mut Request) -> Outcome {
         request.reply.integer(1);
         Ok(())
     } else if request.clock.now < until {
-        request.session.front.stage = Stage::Subscribing { until, ticket };
+        request.session.front.stage = Stage::Subscribing(Box::new((until, ticket)));
         Err(Stop::Held(Slot::default(), Cause::Announcing))
     } else {
         Err(refused("TRYAGAIN a node is silent"))
@@ -362,7 +362,7 @@ pub fn catch_up(request: &mut Request) -> Outcome {
 
 fn begin_waiting(request: &mut Request) -> (Time, u64) {
     match std::mem::take(&mut request.session.front.stage) {
-        Stage::Subscribing { until, ticket } => (until, ticket),
+        Stage::Subscribing(wait) => *wait,
         _ => (request.clock.now + request.host.timing().announcing(), 0),
     }
 }
@@ -390,7 +390,7 @@ fn await_known<'n>(
         known = known.min(request.shared.pubsub.prepare(scope, name).ok_or(TOO_MANY)?);
     }
     if known < needed && request.clock.now < until {
-        request.session.front.stage = Stage::Subscribing { until, ticket };
+        request.session.front.stage = Stage::Subscribing(Box::new((until, ticket)));
         return Err(Stop::Held(Slot::default(), Cause::Announcing));
     }
     Ok(known > Known::NotYet)

@@ -14,6 +14,8 @@ use scatterback_spec::Command;
 
 /// A request that does this much work takes about as long as a confirmation.
 const COSTLY_WORK: usize = 128 << 10;
+/// A request that reads `TIME` waits for the confirmation of so many deadlines, one after another.
+const DEADLINES_AWAITED: u8 = 2;
 
 #[derive(Default)]
 pub struct Freshness {
@@ -29,6 +31,18 @@ pub struct Freshness {
     witnessed: u32,
     /// Its input has got a new ticket for an expiry, and the connection has since waited for nothing else.
     is_renewed: bool,
+    patience: Option<Box<Patience>>,
+}
+
+/// What the input up to some end has waited for, so that each of its requests need not wait for that anew.
+#[derive(Default)]
+struct Patience {
+    end: usize,
+    /// It had all arrived by this time at the latest.
+    latest_ms: Option<u64>,
+    /// How many deadlines the front request has found passed but unconfirmed, and the last of those.
+    found: (u8, u64),
+    is_spent: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -42,6 +56,7 @@ impl Freshness {
     /// The front request is about to run. It ends at `front_end`, and all input so far at `end`.
     #[inline]
     pub fn note_input(&mut self, (front_end, end): (usize, usize), host: &dyn Host) {
+        self.patience.take_if(|it| it.end < front_end);
         // A request whose ticket rose with each arrival behind it might never be confirmed.
         if self.front.end < front_end && front_end <= self.newest.end {
             self.advance();
@@ -77,6 +92,9 @@ impl Freshness {
     /// The front request has its reply.
     #[inline]
     pub fn end_request(&mut self) {
+        if let Some(it) = &mut self.patience {
+            it.found = (0, 0);
+        }
         if !Mutant::ConsentLasts.is_on() {
             self.witnessed = self.witnessed.saturating_sub(1);
         }
@@ -116,6 +134,43 @@ impl Freshness {
     #[inline]
     pub fn has_waited_for_expiry(&mut self, host: &mut dyn Host) -> bool {
         self.is_renewed && self.confirm_beforehand(host)
+    }
+
+    /// Holds the front request if it has taken a key for alive that may have expired before the request arrived. That is
+    /// no later than `latest_ms`. It and the input behind it keep their first such time, so they wait only for that.
+    #[cold]
+    pub fn awaits_bounds(&mut self, deadline_ms: u64, latest_ms: u64, host: &mut dyn Host) -> bool {
+        // The node's own work has no input.
+        let must_wait = self.newest.end > 0
+            && deadline_ms <= *self.patience().latest_ms.get_or_insert(latest_ms);
+        if must_wait {
+            self.renew(host);
+        }
+        must_wait
+    }
+
+    /// Whether the front request, which reads `TIME`, has waited enough. Its time is later in each run, so in a hash
+    /// whose deadlines keep passing it would never find them all confirmed. The input behind it then need not try.
+    #[cold]
+    pub fn has_waited_in_vain(&mut self, deadline_ms: u64, host: &mut dyn Host) -> bool {
+        let (has_waited, it) = (self.has_waited_for_expiry(host), self.patience());
+        let count = it
+            .found
+            .0
+            .saturating_add((deadline_ms != it.found.1).into());
+        it.found = (count, deadline_ms);
+        it.is_spent |= has_waited && count > DEADLINES_AWAITED;
+        has_waited && it.is_spent
+    }
+
+    fn patience(&mut self) -> &mut Patience {
+        let end = self.newest.end;
+        (self.patience).get_or_insert_with(|| {
+            Box::new(Patience {
+                end,
+                ..Patience::default()
+            })
+        })
     }
 
     /// The connection's turn has ended, and not for lack of a confirmation.

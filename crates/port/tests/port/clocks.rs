@@ -111,6 +111,78 @@ fn a_pipeline_waits_only_once_for_a_hash_whose_fields_keep_expiring() {
     assert_eq!(rig.read(1), ":1 :96 *1 :2 :0");
 }
 
+/// The time is up to 20 ms ahead of the clock, and a round trip takes 3 ms.
+#[test]
+fn a_pipeline_waits_once_for_the_deadlines_that_may_have_passed_before_it_came() {
+    let rig = &mut Rig::new();
+    for ms in 1..100 {
+        rig.ask(&format!("HSETEX h PX {ms} FIELDS 1 f{ms} 1"));
+    }
+    rig.ask("SET soon 1 PX 20;SET later 1 PX 21");
+    rig.host.spread_ms = 20;
+    assert_eq!(rig.ask("GET later;SET new 1 PX 1;GET new"), "$1 1 +OK $1 1");
+    rig.wait_ms(1);
+    answer_and_wait(rig, 0);
+    rig.send(1, "PERSIST soon;HEXISTS h f20;HLEN h;HLEN h");
+    for _ in 0..7 {
+        answer_and_wait(rig, 3);
+        assert_eq!(rig.read(1), "");
+        // What comes later does not put it off.
+        rig.send(1, "HLEN h");
+    }
+    answer_and_wait(rig, 3);
+    let replies = rig.read(1);
+    assert!(replies.starts_with(":0 :0 :77 :77"), "{replies}");
+}
+
+/// Each of the script's keys ends in one round trip after another. The clock leaps in the last, which the jurors would show.
+fn clock_leaps_under_a_script_that_reads_the_time(deadlines_before: u64) {
+    let rig = &mut Rig::new();
+    for n in 0..deadlines_before {
+        rig.ask(&format!("SET {{t}}{n} 1 PX {}", 5 + 3 * n));
+    }
+    rig.ask("SET {t}lock 1 PX 40;SET other 1 PX 2");
+    rig.wait_ms(1);
+    answer_and_wait(rig, 3);
+    let script = "redis.call('TIME') redis.call('MGET', '{t}0', '{t}1') \
+        return redis.call('INCR', KEYS[1])";
+    let script = encode(&["EVAL", script, "1", "{t}lock"]);
+    // Its connection has waited for another key.
+    rig.send_bytes(1, &[&b"GET other\r\n"[..], &script].concat());
+    (0..deadlines_before).for_each(|_| answer_and_wait(rig, 3));
+    answer_and_wait(rig, 39);
+    rig.clock.wall_ms -= 38;
+    rig.host.knows_time_since = Some(rig.clock.now);
+    (0..3).for_each(|_| answer_and_wait(rig, 1));
+    assert_eq!(rig.read(1), "$-1 :2", "a lifetime has ended early");
+}
+
+#[test]
+fn a_leap_ends_no_lifetime_for_a_script_that_reads_the_time() {
+    (0..2).for_each(clock_leaps_under_a_script_that_reads_the_time);
+}
+
+#[test]
+#[should_panic = "a lifetime has ended early"]
+fn known_bug_a_leap_ends_a_lifetime_for_a_script_that_reads_the_time_and_keeps_meeting_deadlines() {
+    clock_leaps_under_a_script_that_reads_the_time(2);
+}
+
+/// A round trip takes 3 ms, and a field expires in each millisecond.
+#[test]
+fn scripts_that_read_the_time_get_through_to_a_hash_whose_fields_keep_expiring() {
+    let rig = &mut Rig::new();
+    for ms in 1..100 {
+        rig.ask(&format!("HSETEX h PX {ms} FIELDS 1 f{ms} 1"));
+    }
+    rig.wait_ms(1);
+    answer_and_wait(rig, 3);
+    let script = "redis.call('TIME') return redis.call('HINCRBY', KEYS[1], 'n', 1)";
+    rig.send_bytes(1, &encode(&["EVAL", script, "1", "h"]).repeat(4));
+    (0..2).for_each(|_| answer_and_wait(rig, 3));
+    assert_eq!(rig.read(1), ":1 :2 :3 :4");
+}
+
 #[test]
 fn a_job_revives_nothing_that_has_expired_while_writes_were_refused() {
     jobs::catching(&[Mutant::JobIgnoresWatermark], || {

@@ -49,6 +49,9 @@ pub struct Scripted {
     pub knows_time_since: Option<Time>,
     /// The last ticket that the jurors have answered. None if they answer each at once.
     pub confirmed_at: Option<Time>,
+    /// The time can be so much later than the clock shows.
+    pub spread_ms: u64,
+    latest_ms: u64,
     /// The ticket for new input.
     ticket: Time,
     pub requests: u64,
@@ -124,6 +127,8 @@ impl Rig {
             lacks_steady_clock: false,
             knows_time_since: Some(Time(0)),
             confirmed_at: None,
+            spread_ms: 0,
+            latest_ms: 0,
             ticket: Time(0),
             requests: 0,
             accesses: Default::default(),
@@ -208,6 +213,7 @@ impl Rig {
     /// Returns when the port wants the next.
     pub fn turn(&mut self) -> Time {
         self.clients.note_poll(self.clock.now);
+        self.host.latest_ms = self.clock.wall_ms.saturating_add(self.host.spread_ms);
         self.host.ticket = (self.host.confirmed_at).map_or(Time(0), |_| self.clock.now);
         let mut wake = self.clients.serve(self.clock, &mut self.host);
         if let Some(map) = &self.host.map {
@@ -494,6 +500,10 @@ impl Host for Scripted {
 
     fn next_ticket(&self) -> Time {
         self.ticket
+    }
+
+    fn latest_ms(&self) -> u64 {
+        self.latest_ms * u64::from(self.spread_ms > 0)
     }
 
     fn confirmed_at(&self) -> Time {

@@ -187,6 +187,7 @@ fn script(mutant: Mutant) -> Option<Script> {
         DeadlineUnconfirmed | IgnoreJurors => clocks::master_wakes_to_a_write_with_a_lifetime,
         MiddleOfSlowAnswers => crate::slow_time::founder_is_slow_to_hear,
         LifetimeFromLowerBound => crate::slow_time::pause_is_hidden_behind_slow_answers,
+        AliveBetweenBounds => crate::slow_time::key_ends_between_wide_bounds,
         ReportsTakeNoTime => crate::slow_time::heirs_of_a_lone_keeper_report_slowly,
         FoundOnSlowReports => crate::slow_time::first_reports_are_slow,
         ExpiryUnconfirmed => {

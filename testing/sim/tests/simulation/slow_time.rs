@@ -182,6 +182,26 @@ fn a_key_expires_by_the_earliest_that_the_time_can_be() {
     });
 }
 
+/// The master knows only that the time is at most 50 ms ahead of that by which keys expire.
+pub fn key_ends_between_wide_bounds(world: &mut World) {
+    let Subject { key, master, .. } = expiring_subject(world);
+    set_expiring(world, key, SECOND);
+    let end = world.now + SECOND;
+    world.obstruct(Fate::Delayed(MS * 50), SECOND * 2, |it| {
+        is_reading(&it.message)
+    });
+    world.leap_clock(master, MS * 30);
+    world.run_for(end - world.now + MS * 3);
+    if exists(world, key) {
+        Promise::RightAnswers.fail("a key has outlived its lifetime");
+    }
+}
+
+#[test]
+fn a_request_waits_for_a_deadline_that_lies_between_the_bounds() {
+    play(6, key_ends_between_wide_bounds);
+}
+
 /// Faults strike between the forming of the cluster and its first era.
 #[test]
 fn a_new_cluster_does_not_take_its_date_from_the_one_machine_that_is_left() {
