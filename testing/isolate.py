@@ -6,6 +6,8 @@ usage: isolate.py CORES COMMAND...
 The command gets that many cores which no other test has, its own ports, /dev/shm and folder for
 temporary files, and leaves no process or file behind. If it fails, its clusters' logs are kept in
 target/failed. .config/nextest.toml runs every test this way.
+
+Set LOCAL_CLUSTER_CORES to give its nodes the threads that they would have on a larger machine.
 """
 
 import fcntl
@@ -80,7 +82,8 @@ def main(count: int, command: list[str]) -> int:
     parent = os.environ.get("TMPDIR", "/var/tmp")
     with tempfile.TemporaryDirectory(dir=parent, ignore_cleanup_errors=True) as scratch:
         # Nodes get the threads that they would have on the whole machine, so that those are tested.
-        variables = {"TMPDIR": scratch, "LOCAL_CLUSTER_CORES": str(len(allowed))}
+        machine = os.environ.get("LOCAL_CLUSTER_CORES", str(len(allowed)))
+        variables = {"TMPDIR": scratch, "LOCAL_CLUSTER_CORES": machine}
         words = [*unshare, "sh", "-c", ENTER, "sh", *command]
         status = subprocess.call(words, env=os.environ | variables)
         if status != 0:
