@@ -66,19 +66,24 @@ fn read(secured: &Secured, connections: usize, reads: usize) -> [u64; 3] {
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build();
-    runtime.unwrap().block_on(async {
-        let observer = connect().await;
-        let before = count(&observer).await;
+    let runtime = runtime.unwrap();
+    let observer = runtime.block_on(connect());
+    let before = runtime.block_on(count(&observer));
+    runtime.block_on(async {
         for _ in 0..connections {
             let client = connect().await;
             for _ in 0..reads {
                 assert_eq!(client.get(KEY).await.unwrap().unwrap(), b"value");
             }
         }
-        let after = count(&observer).await;
+    });
+    // A port thread reports what it has answered a little later.
+    eventually("the master has counted exactly those reads", || {
+        let after = runtime.block_on(count(&observer));
         let [ways @ .., served] = [0, 1, 2, 3].map(|way| after[way] - before[way]);
-        assert_eq!(served, (connections * reads) as u64);
-        ways
+        (served == (connections * reads) as u64)
+            .then_some(ways)
+            .ok_or(served)
     })
 }
 

@@ -120,14 +120,16 @@ fn the_histograms_count_each_request_under_its_command() {
     pipeline
         .exec(&mut fixture.connect("node-0").unwrap())
         .unwrap();
-    let page = expect(addr, "/metrics", "200 OK").unwrap();
+    // A port thread reports what it has answered a little later.
+    let page = eventually("the reads are counted", || {
+        expect(addr, "/metrics", "_count{command=\"strlen\"} 1000\n")
+    });
     check_with_promtool(&page);
     let figure = |name: &str| -> f64 {
         let name = format!("scatterback_node_request_seconds_{name} ");
         let value = page.lines().find_map(|line| line.strip_prefix(&name));
         value.expect(&name).parse().unwrap()
     };
-    assert_eq!(figure(r#"count{command="strlen"}"#), 1000.0);
     assert_eq!(figure(r#"count{command="append"}"#), 500.0);
     // A write's time includes its round trip to the backups.
     assert_eq!(figure(r#"bucket{command="append",le="0.00001"}"#), 0.0);
