@@ -27,6 +27,7 @@ master's keys waited until its whole log had been replayed.
 - [freeze.md](freeze.md): how long a crash makes keys wait, and what each step takes
 - [three-zones.md](three-zones.md): the pulse, safe reads and freezes on separate machines in three zones, and 1,000 nodes
 - [where-the-time-goes.md](where-the-time-goes.md): each phase of a recovery among 400 nodes on separate machines, beside the hardware's limit
+- [freeze-at-the-peak.md](freeze-at-the-peak.md): the same at the customer's load and fill, and why wills, verdicts and the replay's pace were changed
 - [on-demand.md](on-demand.md): answering any key from the backups' disks while the replay goes on
 - [cold-keys.md](cold-keys.md): 15,000 look-ups a second in a long log, and the crash of a real master of 20 GB
 - [busy-collections.md](busy-collections.md): why a large, busy sorted set still waits after a crash, and what has shortened that

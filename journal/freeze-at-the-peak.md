@@ -1,5 +1,9 @@
 # Where the freeze goes at the customer's load
 
+**Summary.** We killed and paused masters among 24 on separate machines, at 18,750 requests a second for each node and 87% full. No answer was wrong in 71 million.
+After a crash, half of the waiting requests were answered at 150 ms, where this network needs 49. The longest wait was 217 ms, but **with no fault at all it is about 165.**
+No machine was busy. They waited for round trips, which the load triples, and for heirs that had no directories, since wills did not fit a nearly full cluster.
+
 ## The questions
 
 We wrote these down before we rented any machine. On one machine, 24 nodes at this load need more cores than it has, and no packet is ever late.
@@ -9,3 +13,83 @@ We wrote these down before we rented any machine. On one machine, 24 nodes at th
 3. **What do the changes gain there?**
 
 The least cluster that answers them has 24 nodes, since a smaller one has no copysets, and cannot be 87% full with room for two failures.
+
+## The set-up
+
+**The load for each node is the customer's, but the bytes are not:** a master had 0.73 GB in about 170 segments, and not 60 GB in 7,500. [The run among 400 nodes](where-the-time-goes.md) had that many segments.
+
+- 24 nodes of six cores, in 12 racks, with `--memory 900MB` and default settings. Three machines of two cores had etcd and the coordinators. Ten senders of six cores each had a proxy.
+- 28 million keys with values of 50 to 2,200 bytes. Requests came at a fixed rate, each on a connection of its own: 80% reads, and half with a Zipf skew.
+- The program was 1ab5973c, built without link-time optimisation, with debug lines for each missed pulse, look-up and refusal.
+- Four faults came 9 s apart at 1,000 requests a second for each node, and then eight 16 s apart at the peak. A crash was `SIGKILL`, and a pause `SIGSTOP`, each for 2 s. So most faults met the copies of the one before.
+- Every 20 ms each machine noted its threads' time on a core and in the run queue. The clocks were corrected by their quickest exchanges.
+
+The network is tunnelled, at the cost of the machines' own cores. A bare datagram's round trip took 2.1 ms in the quiet cluster, and **6.8 at the peak, where the slowest of each 95 took 57.**
+The hosts withheld 0.35 cores of the median node, and over 1.5 of two. Two to five senders could not keep up at any one time, so that all their requests waited about 1.2 s. Each fault's figures leave those out.
+
+## How long it took
+
+Times are ms from the fault, and each is the median of four faults, or of two in the quiet cluster. A cell says when **half, 90% and the last** had finished.
+
+| phase | who | peak, crash | peak, pause | quiet, crash | quiet, pause | the one crash whose heirs were all warm | the limit, crash at the peak |
+|---|---|---|---|---|---|---|---|
+| verdict | the coordinator | 17 | 67 | 26 | 140 | 13 | 4 |
+| five have answered the seal | jurors, heirs | 38 | 83 | 57 | 188 | 20 | 16 |
+| the map arrives | heirs | 63, 65, 65 | 101, 106, 106 | 86, 100, 100 | 209, 214, 217 | 32, 33, 33 | 24 |
+| the map arrives | proxies | 66, 69, 69 | 106, 110, 110 | 86, 93, 93 | 210, 219, 219 | 37, 40, 40 | 28 |
+| the end or manifest is taken | heirs | **104**, 108, 108 | **123**, 150, 151 | 124, 134, 134 | 248, 259, 260 | 37, 41, 41 | 24 |
+| any key can be answered | heirs | **138**, 158, 158 | **160**, 209, 209 | 152, 198, 198 | 262, 285, 297 | 48, 51, 51 | 31 |
+| **the backlog is answered** | requests | **150, 188, 275** | **199, 275, 405** | 153, 228, 281 | 259, 311, 354 | **77, 104, 164** | **49**, and 99 for the last |
+| the longest wait | the median sender | 217 | 326 | 186 | 303 | 143 | 99 |
+| the same for other keys, in the same time | the median sender | 164 | 219 | 111 | 88 | 141 | 57 |
+| all is in memory | heirs | 1,466, 3,922, 3,922 | 1,221, 1,813, 1,813 | 1,278, 1,956, 1,956 | 1,302, 1,867, 1,944 | 2,050, 3,728, 3,728 | 600 |
+| all has three copies | the last heir | 27 to 37 s | 6 to 13 s | 19 and 27 s | 5 and 8 s | 37 s | 2 s |
+
+The backlog is the 800 to 4,500 requests for the victim's slots that were due before half of the heirs answered. The longest wait is of those that were due from 0.6 s before the verdict to 0.2 s after it.
+Its control takes about as many of the other keys' requests. A crashed node's slots wait for its return before they are copied. One quiet pause met a slowed pulse, and the other a patient coordinator. One crash's copies had not ended when we stopped.
+
+**The limit** counts 5.5 round trips of 7 ms: half for the watcher's word, one for the seal, half for the map, one for the head's directory, one for the look-up, one to save a write, and half for the reply.
+Each of the two writes to etcd takes two round trips of 2.1 ms among idle machines, and a sync. A pause adds 50 ms. The last of thousands meets the slowest round trip once, which adds another 50.
+We had counted 12 round trips of 7 ms, which was too many for the typical request and too few for the last. The replay's limit is 1 GB from 23 disks with 70 MB/s to spare.
+
+**Single requests:** the median read took 22 ms and a write 23, which are three round trips. The slowest 1% took over 110 to 135 ms around the faults. In the quiet cluster the medians were 3.8 and 7.5, and the slowest 1% over 50.
+
+## What the machines did, up to the 90%
+
+These are means over the eight faults at the peak, in cores. A thread *runs* on a core, or is *queued* for one. For the rest it has nothing to do.
+
+| phase | who | serving thread runs, queued | replication thread | idle, withheld | disk reads, writes, MB/s | waiting for |
+|---|---|---|---|---|---|---|
+| before the fault | any node | 0.41, 0.15 | 0.32, 0.22 | 2.5, 0.4 | 2, 31 | |
+| verdict to manifest | the coordinator | 0.13, 0.19 | | 0.7, 0.6 of two | | etcd twice, the seals twice, and a timer of 20 ms |
+| map to answering | heirs | 0.64, 0.19 | 0.30, 0.27 | 2.3, 0.3 | 5, 24 | the manifest, and then the slowest of 23 backups' directories |
+| backlog | heirs | 0.65, 0.19 | 0.31, 0.28 | 2.3, 0.3 | 5, 23 | a look-up of 5 to 25 ms, and their jurors |
+| | other nodes | 0.44, 0.17 | 0.32, 0.23 | 2.4, 0.4 | 4, 21 | the heirs' questions |
+| | proxies, all threads | 2.3, 0.7 (2.2, 0.7 before) | | 1.5, 0.2 | | the heirs, and new links after a refusal |
+| replay | heirs | 0.69, 0.20 | 0.39, 0.29 | 2.1, 0.3 | 18, 22 | their own pause and pace |
+| | other nodes | 0.42, 0.16 | 0.38, 0.23 | 2.4, 0.5 | 20, 22 | the heirs' requests |
+
+A node's link carried 16 MB/s in and 20 out before the first fault. We recorded the links only up to the second fault, so we have no mean for the phases.
+
+## Why the peak takes three times as long
+
+An earlier run of release 0.6.0 on such machines gave longest waits of 349 ms at the peak and about 100 in the quiet cluster. This one had quieter hosts at the peak, and noisier ones before, so it gave 217 and 186. The trace shows three causes.
+
+1. **The longest wait mostly measures the network's tail.** At the peak it is the slowest of 1,500 requests for each sender and not of 80, and every round trip takes three times as long.
+   Other keys' longest wait was 130 to 260 ms in the same windows. In the one crash with warm heirs, the failed keys' longest wait was the same as theirs.
+2. **In eleven faults of twelve, some heirs were cold,** with 6 to 53% of the slots. Such an heir got its manifest 40 ms after the map, and then needed 25 to 45 ms for its directories, where a warm one needs 15 in all.
+   - A will had four to eight heirs, so a share was 93 to 185 MB, and a node had 120 MB free. A share that did not fit was only ever moved whole, to a node that had returned empty. At the death it was cut up among strangers.
+   - An heir that had been filled to 97% dropped its other wards' directories. Only 71 to 94% of the slots were warm.
+   - The coordinator waited 20 ms for those strangers to answer, although it had chosen them itself, and only then sealed the other backups.
+   - Slots that are still being copied have no standing heir. That is due to our frequent faults.
+3. **A cold heir's requests are refused after 20 ms.** The proxies then open new links, and pause. There were 680 to 4,300 such refusals, against 175 with warm heirs.
+
+The first reads themselves are near their limit: the median request ended 29 ms after warm heirs could answer, which is one look-up and one ordinary read.
+
+**The verdict.** Nodes came back from an absence 161 times in seven minutes, and three machines had 120 of those. Any three comebacks in 5 s made the coordinator wait twice as long for *every* node, even if all three were of one machine.
+Replayed on that trace, a real pause waited 95 ms or more a quarter of the time. The earlier run had machines that stalled for up to 335 ms, which fits its 249, but its trace was not kept. Three verdicts were wrong.
+
+**Why the last ones were last.** In five of the eight faults, the last heir's host withheld 0.6 to 2 of its cores. In two others it had 167 and 85 slots, and in one it was cold. Replays of 170 to 270 slots took 2 to 5 s, and those of 40 about 1.2.
+
+**The 258 ms of a master of 19 GiB** is the median of [three pauses](data/heirs-apart.csv) that gave 133, 258 and 427. The last had its verdict only after 157 ms, and other keys' slowest 1% took 60 to 117 ms at those times.
+So noise explains much of it, and one of the three was as quick as a small master. We have no trace of that run, and cannot say whether its heirs were warm.
