@@ -100,6 +100,8 @@ listed_enum! {
         LifetimeFromLowerBound,
         /// A key counts as alive while its deadline is between the bounds of the time (rule: clocks-are-outvoted).
         AliveBetweenBounds,
+        /// Dates begin an era as far behind as slow reports have left the anchors (rule: time-is-carried).
+        DatesLagWithAnchors,
         /// The calendar follows most wall clocks when they step ahead (rule: only-dates-follow-wall-clocks).
         CalendarStepsAhead,
         /// A write gets its deadline before it is confirmed (rule: clocks-are-outvoted).

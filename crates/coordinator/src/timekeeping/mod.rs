@@ -161,6 +161,7 @@ impl Timekeeper {
                 offset: time.greatest.saturating_add(step),
                 slack: Duration::ZERO,
                 basis: Basis::Estimated,
+                date_lag_ms: 0,
             },
         )
     }
@@ -365,8 +366,9 @@ impl Timekeeper {
             offset,
             slack,
             basis,
+            date_lag_ms,
         } = founding;
-        tracing::info!(%founder, ?basis, ?slack, "beginning a new era of the steady time");
+        tracing::info!(%founder, ?basis, ?slack, date_lag_ms, "beginning a new era of the steady time");
         Mark::EraBegun.hit();
         self.lone_since = None;
         let witness = self.nodes.values().find(|it| it.node == Some(founder));
@@ -382,12 +384,15 @@ impl Timekeeper {
             (it.offset, it.slack) = (it.offset.saturating_sub(nanos(slack)), Some(u64::MAX));
         }
         record.anchors.insert(0, anchor);
-        let (number, calendar) = (state.counter + 1, state.map.calendar);
+        let (number, mut calendar) = (state.counter + 1, state.map.calendar);
         if state.map.clock_step_ms.is_some() {
             store.propose(Change::Map(MapChange::ClockStep(None)));
         }
         if basis == Basis::Unknown {
             store.propose(Change::Map(MapChange::Calendar(calendar.as_guess())));
+        } else if date_lag_ms > 0 && !Mutant::DatesLagWithAnchors.is_on() {
+            calendar.lead_ms += date_lag_ms;
+            store.propose(Change::Map(MapChange::Calendar(calendar)));
         }
         store.propose(Change::Time(record));
         store.propose(Change::Map(MapChange::Era(Era {

@@ -108,6 +108,12 @@ impl Calendar {
         self.left.map_or(self.lead_ms, |it| it.0)
     }
 
+    /// How far it is behind clocks with this lead, if the pace would slew that away, and no step back is in play.
+    pub(super) fn small_lag_ms(self, lead_ms: i64) -> Option<i64> {
+        let lag_ms = lead_ms.saturating_sub(self.lead_ms);
+        (lag_ms <= STEP_MIN_MS && self.left.is_none() && self.held.is_none()).then_some(lag_ms)
+    }
+
     pub fn as_guess(self) -> Calendar {
         Calendar {
             is_guess: true,

@@ -4,7 +4,7 @@
 //! clock relates to the steady time. When no node has the time, the coordinator begins a new [`Era`] from those.
 
 use super::calendar::{Calendar, PACE_MAX_PPM, Walls};
-use super::{Bounds, Steady, nanos, wander};
+use super::{Bounds, CLOSE, Steady, nanos, wander};
 use crate::checksum::checksum;
 use crate::clocks::agree;
 use crate::{COPIES, FeatureLevel, LogId, Time};
@@ -142,6 +142,8 @@ pub struct Founding {
     /// Delays may have left it so far behind.
     pub slack: Duration,
     pub basis: Basis,
+    /// The calendar is to step so far ahead, which makes up for those delays in dates alone.
+    pub date_lag_ms: i64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -224,6 +226,7 @@ impl Witness {
             offset: time.least,
             slack: time.width(),
             basis,
+            date_lag_ms: 0,
         })
     }
 }
@@ -243,6 +246,34 @@ impl Evidence<'_> {
 
     /// None if more must be awaited.
     pub fn found(&self) -> Option<Founding> {
+        let founding = self.found_steady()?;
+        Some(Founding {
+            date_lag_ms: self.date_lag_ms(founding).unwrap_or(0),
+            ..founding
+        })
+    }
+
+    /// An anchor is as far behind as the reports were slow from which it was made. Lifetimes must bear that, but dates
+    /// may go to where most wall clocks surely are, as far as those delays explain.
+    fn date_lag_ms(&self, founding: Founding) -> Option<i64> {
+        let (nodes, walls) = self.nodes_and_walls();
+        let founder = (nodes.iter()).find(|it| it.node == Some(founding.founder))?;
+        let time = founder.for_coordinator(founding.offset).greatest;
+        let lead_ms = walls.reached_by_majority()?.saturating_sub(time) / MS;
+        let slacks = (self.witnesses.iter()).filter_map(|it| self.anchor_of(it)?.slack);
+        let mut slacks = Vec::from_iter(slacks.map(Duration::from_nanos));
+        slacks.sort_unstable();
+        let slack = slacks.get(slacks.len() / 2).copied().unwrap_or_default();
+        let explained_ms = nanos(slack.saturating_add(founding.slack)) / MS;
+        let lag_ms = self.calendar.small_lag_ms(lead_ms)?.min(explained_ms);
+        (lag_ms > nanos(CLOSE) / MS).then_some(lag_ms)
+    }
+
+    fn anchor_of(&self, witness: &Witness) -> Option<&Anchor> {
+        (self.record.anchors.iter()).find(|it| it.clock == witness.clocks.id)
+    }
+
+    fn found_steady(&self) -> Option<Founding> {
         let (nodes, walls) = self.nodes_and_walls();
         let carried = |it| Some((it, Witness::for_coordinator(it, self.carried(it)?)));
         let mut times = Vec::from_iter(nodes.iter().copied().filter_map(carried));
@@ -298,7 +329,7 @@ impl Evidence<'_> {
 
     /// The time that a machine has carried on. Its wall clock may mend its drift, as it would have under a running node.
     fn carried(&self, witness: &Witness) -> Option<i64> {
-        let anchor = (self.record.anchors.iter()).find(|it| it.clock == witness.clocks.id)?;
+        let anchor = self.anchor_of(witness)?;
         let time = Steady(witness.clocks.own.saturating_add_signed(anchor.offset));
         let slew = |passed| nanos(passed) / 1_000_000 * PACE_MAX_PPM;
         // Until the anchor would have been renewed, lifetimes may still have begun.

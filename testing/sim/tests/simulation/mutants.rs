@@ -188,6 +188,7 @@ fn script(mutant: Mutant) -> Option<Script> {
         MiddleOfSlowAnswers => crate::slow_time::founder_is_slow_to_hear,
         LifetimeFromLowerBound => crate::slow_time::pause_is_hidden_behind_slow_answers,
         AliveBetweenBounds => crate::slow_time::key_ends_between_wide_bounds,
+        DatesLagWithAnchors => crate::slow_time::only_coordinators_outlast_slow_reports,
         ReportsTakeNoTime => crate::slow_time::heirs_of_a_lone_keeper_report_slowly,
         FoundOnSlowReports => crate::slow_time::first_reports_are_slow,
         ExpiryUnconfirmed => {

@@ -140,6 +140,56 @@ fn a_standbys_slow_reports_do_not_anchor_the_time_ahead() {
     });
 }
 
+/// All nodes reboot twice. The first time, their reports stay slow once the era has begun, so the coordinators' anchors
+/// are 30 ms behind. The wall clocks are so far off at the second.
+fn reboot_after_slow_reports(world: &mut World, error_ms: i64) -> i64 {
+    let reboot = |world: &mut World| {
+        let era = world.observer.map.era;
+        world.nodes().for_each(|it| world.kill(it));
+        (world.nodes()).for_each(|it| world.cut_power(world.processes[it].machine));
+        world.nodes().for_each(|it| world.start(it));
+        assert!(world.run_until(SECOND * 20, |it| it.observer.map.era != era));
+    };
+    world.run_for(SECOND * 2);
+    world.coordinators().for_each(|it| world.kill(it));
+    (world.coordinators()).for_each(|it| world.cut_power(world.processes[it].machine));
+    world.coordinators().for_each(|it| world.start(it));
+    reboot(world);
+    world.obstruct(Fate::Delayed(MS * 30), SECOND * 5, |it| {
+        is_report(&it.message)
+    });
+    world.operator().await_service();
+    let lease = Lease::take(world, SECOND * 15);
+    world.run_for(SECOND * 5);
+    world.nodes().for_each(|it| stray(world, it, error_ms));
+    reboot(world);
+    world.operator().await_service();
+    let (node, calendar) = (world.nodes().start, world.observer.map.calendar);
+    world.run_for(SECOND);
+    let date = calendar.date_ms(world.steady_time(node).expect("it has the time").ms());
+    let lag_ms = date_ms(world) - date as i64;
+    world.run_for(lease.ends[0] - world.now - lease.lifetime / 500 - 7 * MS);
+    assert!(exists(world, lease.key));
+    lag_ms
+}
+
+pub fn only_coordinators_outlast_slow_reports(world: &mut World) {
+    let lag_ms = reboot_after_slow_reports(world, 0);
+    if lag_ms.abs() > 5 {
+        Promise::RightAnswers.fail(format!("dates are {lag_ms} ms behind"));
+    }
+}
+
+#[test]
+fn dates_make_up_for_anchors_from_slow_reports_and_lifetimes_do_not() {
+    play(6, only_coordinators_outlast_slow_reports);
+    for error_ms in [60, HOUR_MS] {
+        play(6, |world| {
+            assert!(reboot_after_slow_reports(world, error_ms) >= -5)
+        });
+    }
+}
+
 /// The answers are too slow to show where the time is, and allow that the master's clock is right.
 pub fn pause_is_hidden_behind_slow_answers(world: &mut World) {
     let Subject { master, .. } = expiring_subject(world);
