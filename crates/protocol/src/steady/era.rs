@@ -253,15 +253,23 @@ impl Evidence<'_> {
         })
     }
 
-    /// An anchor is as far behind as the reports were slow from which it was made. Lifetimes must bear that, but dates
-    /// may go to where most wall clocks surely are, as far as those delays explain.
+    /// An anchor is as far behind as the reports were slow from which it was made, and lacks the pace since then.
+    /// Lifetimes must bear that, but dates may go to where most wall clocks are, as far as those two explain.
     fn date_lag_ms(&self, founding: Founding) -> Option<i64> {
         let (nodes, walls) = self.nodes_and_walls();
         let founder = (nodes.iter()).find(|it| it.node == Some(founding.founder))?;
         let time = founder.for_coordinator(founding.offset).greatest;
-        let lead_ms = walls.reached_by_majority()?.saturating_sub(time) / MS;
-        let slacks = (self.witnesses.iter()).filter_map(|it| self.anchor_of(it)?.slack);
-        let mut slacks = Vec::from_iter(slacks.map(Duration::from_nanos));
+        let proven = walls.reached_by_majority()?.saturating_sub(time);
+        // No report delays the founder's own wall clock, which so says where within a close bound they are.
+        let own = founder.clocks.wall.saturating_sub(founding.offset);
+        let lead_ms = own.clamp(proven, proven.saturating_add(nanos(CLOSE))) / MS;
+        let slack = |it: &Witness| {
+            let anchor = self.anchor_of(it)?;
+            let age = Steady(it.clocks.own.saturating_add_signed(anchor.offset)) - anchor.at;
+            let paced = age.min(ANCHORS_RENEWED) * PACE_MAX_PPM as u32 / 1_000_000;
+            Some(Duration::from_nanos(anchor.slack?).saturating_add(paced))
+        };
+        let mut slacks = Vec::from_iter(self.witnesses.iter().filter_map(slack));
         slacks.sort_unstable();
         let slack = slacks.get(slacks.len() / 2).copied().unwrap_or_default();
         let explained_ms = nanos(slack.saturating_add(founding.slack)) / MS;
