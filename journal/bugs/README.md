@@ -103,6 +103,8 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 
 ## Fixed
 
+- [replace-after-a-switch](replace-after-a-switch.md): A new `follow --replace` overwrote a cluster in use
+- [unfenced-replicas](unfenced-replicas.md): A switch succeeded with replicas of the source unfenced
 - [dates-of-a-lagging-master](dates-of-a-lagging-master.md): An abandoned write undoes one that a master with a lagging clock has confirmed
 - [large-trade-never-ends](large-trade-never-ends.md): A large request across slots never ended on a busy machine
 - [only-room-is-shunned](only-room-is-shunned.md): Slots waited although a shunned node had room for them

@@ -2,10 +2,13 @@
 
 use super::scene::Scene;
 use super::{FINISHED, FOLLOWS, await_saved, command, fails, run_until};
+use crate::fixture::Fixture;
 use crate::harness::{TIMEOUT, eventually};
 use crate::snapshots::{assert_same, read_cluster, run, succeed};
 use crate::traffic::connect;
+use crate::valkey::Valkey;
 use redis::cmd;
+use scatterback::local::Settings;
 use scatterback_protocol::Slot;
 
 #[test]
@@ -97,7 +100,20 @@ fn a_result_is_read_back_once_the_source_is_no_longer_busy() {
 
 #[test]
 fn a_key_that_is_larger_than_any_request_is_copied_anew() {
-    let mut scene = Scene::new();
+    let mut scene = Scene {
+        source: Valkey::start(None),
+        target: Fixture::start_as_given(Settings {
+            nodes: 4,
+            rebalance: false,
+            allow_flush: true,
+            ..Settings::default()
+        }),
+    };
+    for node in scene.target.cluster.nodes() {
+        eventually("a node is emptied", || {
+            scene.target.ask::<()>(&node.name, &cmd("FLUSHALL"))
+        });
+    }
     let fill = "for i = 1, 70 do redis.call('HSET', KEYS[1], i, string.rep('x', 1000000)) end";
     (cmd("EVAL").arg((fill, 1, "{a}large")))
         .exec(&mut scene.source.connection)
