@@ -33,3 +33,11 @@ The simulator and the models have no TLS.
   Those errors remain, and are a known issue. Heeding acknowledgements again would end them, but would let a client that has said goodbye undo confirmed writes. The test is `under_tls_no_write_waits_for_input_that_there_is_no_memory_to_read`.
 - In `parked_goodbye_takes_job`, blocked workers that had said goodbye took up to 18 of 160 later jobs after a stall. Their sockets were at port threads, and the serving thread hears only of a FIN there.
   A TLS connection now comes back when it blocks. The test is `a_lent_client_is_to_be_taken_back_when_it_blocks_under_tls`.
+
+**The errors of loaders** began when half of a proxy's buffer memory was in use, or three quarters of a node's. Those bounds came from the time when acknowledgements could stand in for the search.
+Under TLS it may now go on to fifteen sixteenths, and no client takes more than it leaves. In `tls_stayer`, a proxy with over half in use gave 17,511 `-LATE` and now none. A node with 72% in use gives none.
+With 97% in use it still refuses three quarters, where 88878fe3 refused 28 writes (`known_bug_a_loader_under_tls_is_refused_when_no_memory_is_left`). Only reading can find a goodbye, and to wait for memory was the stall above.
+The tests are `a_loader_under_tls_is_searched_for_its_goodbye_although_most_memory_is_taken` and the proxy's `so_has_a_loader_whose_input_takes_most_of_the_memory_that_is_left`.
+
+**The direct flush** is still open (`known_bug_a_direct_flush_goes_on_while_its_goodbye_is_unread`). We worked out two fixes and built neither. To look at the client for each newer key never ends a step that has several hot keys.
+To spare them and go again, as a proxy does, may not end in a large store, since a key is kept for the next pass for a second at most.

@@ -126,6 +126,8 @@ pub struct Visitor {
     held_back_until: Time,
     /// The same for those that the socket has dropped while the door left it full.
     resent_until: Time,
+    /// It had room after the last read, and the last look is the first to find it full since.
+    has_filled_anew: bool,
     /// Since its last sign of life, a read may have let in what was held back.
     has_made_room: bool,
     last: Dates,
@@ -134,14 +136,28 @@ pub struct Visitor {
     came_by: Time,
     /// When the last reply left.
     replied_at: Time,
-    /// A probe has been acknowledged.
-    has_taken_probe: bool,
-    /// The last reply has left since the hang-up, or while a close could be stuck.
-    is_reply_a_probe: bool,
+    probe: Probe,
     /// A kernel that dates no data does not report acknowledgements either.
     has_kernel_dates: bool,
     /// Under TLS, whether the last read has left nothing.
     is_tls_drained: Option<bool>,
+}
+
+/// A reply that has left since the hang-up, or while a close could be stuck.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Probe {
+    #[default]
+    None,
+    /// The last reply is one.
+    Sent,
+    /// One has been acknowledged.
+    Taken,
+}
+
+/// Under TLS, only the search can show that a loader is there, so it may take nearly all of the door's memory. But no
+/// client takes more than it leaves, so that many share what there is.
+pub fn may_search_under_tls(own_bytes: usize, all_bytes: usize, bytes_max: usize) -> bool {
+    all_bytes + own_bytes <= bytes_max - bytes_max / 16
 }
 
 impl Sighting {
@@ -199,6 +215,10 @@ impl Visitor {
         let empty_at = self.empty_at.max(read.idle_at).min(arrived);
         self.has_kernel_dates |= read.arrived.is_some();
         self.note_no_close(empty_at);
+        // What has filled the socket has come after it was empty, and so has hidden no earlier close.
+        let was_clear = std::mem::take(&mut self.has_filled_anew)
+            && (self.resent_until.max(self.read_at + UNDER_WAY)..self.looked_at)
+                .contains(&empty_at);
         // Behind a close that has arrived, only packets that were dropped can have waited.
         if read.backlog_bytes >= FULL_BYTES << u8::from(self.has_hung_up()) {
             self.held_back_until = Time::NEVER;
@@ -211,11 +231,13 @@ impl Visitor {
             self.note_no_close(arrived);
         }
         // Until a read has made room, nothing that comes so soon can have been held back.
-        let is_prompt =
-            !self.has_made_room && read.arrived.is_some() && arrived <= self.seen_at + GRACE;
+        let seen_at = self.seen_at.max(if was_clear { empty_at } else { Time(0) });
+        let is_prompt = (was_clear || !self.has_made_room)
+            && read.arrived.is_some()
+            && arrived <= seen_at + GRACE;
         let seen = match self.may_hide_close(arrived) && !is_prompt {
-            true if self.last.is_provisional => self.seen_at,
-            true => self.last.seen.max(self.seen_at),
+            true if self.last.is_provisional => seen_at,
+            true => self.last.seen.max(seen_at),
             false => self.last.seen.max(arrived),
         };
         self.has_made_room = self.may_hide_close(arrived);
@@ -285,7 +307,11 @@ impl Visitor {
     #[inline]
     pub fn note_reply(&mut self, began: Time) {
         self.replied_at = began;
-        self.is_reply_a_probe = self.has_hung_up() || self.may_hide_close(began);
+        self.probe = match self.probe {
+            Probe::Taken => Probe::Taken,
+            _ if self.has_hung_up() || self.may_hide_close(began) => Probe::Sent,
+            _ => Probe::None,
+        };
     }
 
     /// `now` is from before the look. `told_until` is the door's last poll for closes that came before this client's
@@ -301,6 +327,8 @@ impl Visitor {
             (_, socket) => socket,
         };
         (self.sighting, self.looked_at) = (Sighting { socket, ..sighting }, now);
+        self.has_filled_anew =
+            socket == Socket::Full && self.held_back_until <= self.read_at + UNDER_WAY;
         match socket {
             Socket::Reset => return self.sighting.is_reading = false,
             Socket::Full => self.held_back_until = Time::NEVER,
@@ -318,7 +346,9 @@ impl Visitor {
             if self.replied_at > self.seen_at {
                 (self.seen_at, self.resent_until) = (self.replied_at, Time(0));
             }
-            self.has_taken_probe |= self.is_reply_a_probe;
+            if self.probe == Probe::Sent {
+                self.probe = Probe::Taken;
+            }
         }
     }
 
@@ -379,7 +409,7 @@ impl Visitor {
 
     /// Whether it has shown that it still reads, since it hung up or its socket was full.
     pub fn still_reads(&self) -> bool {
-        !self.is_reset() && (self.sighting.is_reading || self.has_taken_probe)
+        !self.is_reset() && (self.sighting.is_reading || self.probe == Probe::Taken)
     }
 
     /// Whether no reply can reach it, so that no look could show anything new.

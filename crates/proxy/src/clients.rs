@@ -12,6 +12,7 @@ use crate::seats::Guest;
 use crate::threads::Common;
 use scatterback_client::Error;
 use scatterback_protocol::Time;
+use scatterback_protocol::door;
 use scatterback_spec::Command as Entry;
 use scatterback_spec::guesses::Guesser;
 use std::cell::{Cell, RefCell};
@@ -320,6 +321,11 @@ impl Client {
 
     pub fn is_memory_ample(&self) -> bool {
         self.all.bytes() <= self.all.bytes_max / 2
+    }
+
+    /// It has read so much ahead.
+    pub fn may_search_under_tls(&self, bytes: usize) -> bool {
+        door::may_search_under_tls(bytes, self.all.bytes(), self.all.bytes_max)
     }
 
     pub fn is_memory_idle(&self) -> bool {

@@ -216,6 +216,10 @@ impl Input {
     async fn read_on(&self) {
         let (seat, client) = (&self.pipeline.host, self.pipeline.host.output.client());
         let ahead_bytes = || self.state.borrow().charge.bytes();
+        let may_search = || {
+            client.is_memory_ample()
+                || seat.tls.get().is_some() && client.may_search_under_tls(ahead_bytes())
+        };
         let early = async {
             sleep(GRACE).await;
             while ahead_bytes() < EARLY_BYTES && client.is_memory_idle() && self.read_ahead().await
@@ -233,7 +237,7 @@ impl Input {
                 seat.search
                     .set(match ahead_bytes() < EARLY_BYTES + READ_ON_BYTES {
                         false => Search::Exhausted,
-                        true if client.is_memory_ample() => Search::GoesOn,
+                        true if may_search() => Search::GoesOn,
                         true => Search::NoMemory,
                     });
                 if seat.search.get() != Search::GoesOn || !self.read_ahead().await {

@@ -49,16 +49,29 @@ fn a_write_has_the_kernels_date_however_late_it_is_read_and_a_deadline_from_the_
 
 /// Both doors look at such a socket before they tell the visitor how lately it was empty.
 #[test]
-#[should_panic(expected = "it gives way to a write from before it came")]
-fn known_bug_a_large_write_after_a_lull_is_as_old_as_its_clients_last_request() {
+fn a_large_write_after_a_lull_is_no_older_than_its_sockets_last_silence() {
+    // The door has stood still in the second case, so the close may be stuck since long before the last byte.
+    for (arrived_ms, seen_ms) in [(101, 101), (800, 100)] {
+        let mut visitor = Visitor::new(at(0));
+        look(&mut visitor, arrived_ms + 1, Socket::Full);
+        let dates = visitor.note_read(read(Some(arrived_ms), arrived_ms + 1, 40_000));
+        assert_eq!(visitor.seen(dates), at(seen_ms));
+        let rest = visitor.note_read(read(Some(arrived_ms + 2), arrived_ms + 2, 100));
+        assert_eq!(visitor.seen(rest), at(seen_ms));
+    }
+}
+
+#[test]
+fn a_silence_just_after_a_full_socket_shows_nothing() {
     let mut visitor = Visitor::new(at(0));
+    let first = Read {
+        idle_at: at(10),
+        ..read(Some(94), 95, FULL_BYTES)
+    };
+    visitor.note_read(first);
     look(&mut visitor, 102, Socket::Full);
     let dates = visitor.note_read(read(Some(101), 102, 40_000));
-    let seen = visitor.seen(dates);
-    assert!(
-        seen >= at(100),
-        "it gives way to a write from before it came"
-    );
+    assert_eq!(visitor.seen(dates), at(10));
 }
 
 #[test]

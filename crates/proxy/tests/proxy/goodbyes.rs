@@ -111,3 +111,31 @@ fn a_write_runs_although_a_reset_has_cut_off_the_tickets() {
     });
     assert_eq!(ask_elsewhere(&rig, "GET k"), "$1 1");
 }
+
+/// Its goodbye could be behind the reads, which take over half of the proxy's memory.
+#[test]
+fn so_has_a_loader_whose_input_takes_most_of_the_memory_that_is_left() {
+    let is_over = Arc::new(AtomicBool::new(false));
+    let is_ready = is_over.clone();
+    let (rig, connect) = with_tls("loader", move |it| {
+        (it.command.contains("mine") && !is_ready.load(SeqCst)).then(|| "-TRYAGAIN later".into())
+    });
+    let hogs = [(); 9].map(|()| {
+        let mut hog = greeted(connect(&rig));
+        hog.write_all(b"*3\r\n$3\r\nSET\r\n$1\r\nh\r\n$1000001\r\n")
+            .unwrap();
+        hog.write_all(&[b'.'; 1_000_000]).unwrap();
+        hog
+    });
+    let mut client = greeted(connect(&rig));
+    let requests = ["SET k mine\r\nDBSIZE\r\n", &"PING\r\n".repeat(8000)].concat();
+    client.write_all(requests.as_bytes()).unwrap();
+    sleep(PATIENCE);
+    rig.nodes.port.ask("SET k other");
+    assert!(rig.stats().buffer_bytes > 8 << 20);
+    is_over.store(true, SeqCst);
+    let mut reply = [0; 5];
+    client.read_exact(&mut reply).unwrap();
+    assert_eq!(&reply, b"+OK\r\n");
+    drop(hogs);
+}
