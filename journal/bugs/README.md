@@ -32,7 +32,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [future-watermark](future-watermark.md): After all clocks had been fast, writes within ONCE were refused, or no key expired, until that time had really come
 - [halves-without-a-trace](halves-without-a-trace.md): After `accept-loss`, a deletion can outlast the rest of its transaction
 - [hard-numbers](hard-numbers.md): Numbers that are slow to parse held a node for seconds
-- [large-unread-write-dropped](large-unread-write-dropped.md): A large unread write is left out for an earlier write
+- [flush-leaves-moved-data](flush-leaves-moved-data.md): A flush said OK and left data that was moved meanwhile
 - [heir-cannot-read](heir-cannot-read.md): An heir that could not read the dead log kept its slots
 - [hot-key-crowd](hot-key-crowd.md): A crowd's requests across slots for one hot key collapse
 - [innocent-request-given-up](innocent-request-given-up.md): Plain writes got `-INDOUBT` within 3 s when partitions had many masters declared dead
@@ -115,6 +115,8 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [minority-sets-the-pace](minority-sets-the-pace.md): A minority of fast clocks took the date ahead while right machines were down
 - [given-up-three-ways](given-up-three-ways.md): Clients that had hardly waited were taken to have given up
 - [goodbye-is-not-seen](goodbye-is-not-seen.md): Under TLS, a close by `close_notify` was not seen
+- [large-unread-write-dropped](large-unread-write-dropped.md): A large unread write was left out for an earlier write
+- [setting-undone](setting-undone.md): An abandoned `CONFIG SET` undid a later one
 - [hasty-change-of-functions](hasty-change-of-functions.md): A change of functions whose client had closed at once undid a confirmed one
 - [hidden-pause-keeps-client](hidden-pause-keeps-client.md): A hidden pause kept a client present that had left
 - [convoy-word](convoy-word.md): A script ran six times if its own error began with `CONVOY`

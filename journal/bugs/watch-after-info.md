@@ -1,6 +1,6 @@
 # go-redis 8 reports success for a transaction that never ran
 
-**State:** open [for connections that begin with a bare `info`](../refused-watches.md#success-for-a-transaction-that-never-ran). We took a fix back, because it lost confirmed writes.
+**State:** open for one `Watch` [on connections that begin with a bare `info`](../refused-watches.md#success-for-a-transaction-that-never-ran). We took a fix back, because it lost confirmed writes.
 
 **How it shows.** With go-redis 8.11.5, an outdated map, no redirects and `info` on each new connection, 163 of 200 `Watch`es returned nil without having run.
 
@@ -11,8 +11,17 @@
 **How that failed.** An independent test of b6ccead2 sent `WATCH` and `GET` together, with ioredis 5.4.1 and its defaults, after a drain (`ioredis_watch_behind_get`). The `GET` got `-MOVED` and was repeated at once. The `WATCH` was repeated 100 ms later, behind the `GET` or the `EXEC`.
 So 29 of 30 transactions overwrote a rival's confirmed `INCRBY`, in 3 of 3 runs, and none did with 88878fe3. A pipeline of the two failed in 15 of 15, since ioredis repeats one only if all its errors are the same.
 
-**The same bug is older with `enableReadyCheck: false`,** and is open. That `WATCH` gets `-TRYAGAIN`, and 88878fe3 lost the write in 2 of 2 runs. We had called that answer safe.
+**The same bug was older with `enableReadyCheck: false`.** That `WATCH` got `-TRYAGAIN`, and 88878fe3 lost the write in 2 of 2 runs. We had called that answer safe.
 
-**Not tried:** the same error for all that follows a refused `WATCH` in its slot on that connection.
+**The same error for all that follows the `WATCH` cannot work.** By its source, ioredis repeats each command that got `-TRYAGAIN` or `-CLUSTERDOWN` through a node of its own choosing at random. Only `-MOVED` keeps their order.
 
-**The tests** are `known_bug_a_watch_of_go_redis_8_is_redirected_after_a_bare_info` and `known_bug_without_its_ready_check_ioredis_gets_different_errors_for_a_watch_and_its_read`. They show the node's answers, and run neither library.
+**The fix** goes by what the two libraries do next. go-redis waits for the reply. So a nameless client's `WATCH` is held for 20 ms, and gets `-MOVED` if anything arrives behind it.
+With ioredis 5.4.1 and no ready check, 9 of 10 transactions that did not await their `WATCH` lost a write, and all 5 pipelines failed. Now all 20 of that script abort, as they do with the defaults.
+And go-redis 8 answers a refused `WATCH` with `unwatch`, after which its connection is known for what it is.
+
+**The cost.** A nameless go-redis waits 20 ms for each `-TRYAGAIN` at a former owner.
+
+**What remains.** The first redirected `WATCH` of such a connection of go-redis 8, since ioredis with its defaults has sent the same bytes until then, and any other answer would bring it the bug below.
+Without its ready check, ioredis can still lose a write if it does not await the `WATCH`, and sends the read over 20 ms later.
+
+**The tests** are `a_watch_is_redirected_like_the_read_that_was_sent_with_it`, `but_not_again_once_it_has_answered_that_with_unwatch`, and an expected failure for each remainder. They show the node's answers, and run neither library.

@@ -22,7 +22,7 @@ use crate::stats::Stats;
 use crate::trades::Trades;
 use crate::view::{Effects, FRESH_BYTE_WORK, STEP_WORK, View};
 pub use crate::written::admission::late;
-use crate::written::{Timed, admission, dating, effect};
+use crate::written::{Timed, admission, carriers, dating, effect};
 use bumpalo::Bump;
 use scatterback_datatypes as datatypes;
 use scatterback_log::{AppendError, Kind, Rank, Write};
@@ -333,6 +333,7 @@ impl<'a> Request<'a> {
             self.shared
                 .written
                 .end_request(timed, self.standing.sent_by, self.clock.now);
+            carriers::note(self);
         }
         self.tally.shown = self.tally.shown.max(effects.newest_seen).max(appended);
         if let Some(at_ms) = effects.first_expiry_ms
@@ -606,6 +607,7 @@ impl<'a> Request<'a> {
         if !(self.shared.waiters).has_offered_to(self.session.origin.client) {
             self.await_turn(Wanted::Keys(slot))?;
         }
+        carriers::admit(self, slot)?;
         let (stamp, now) = (&timed.stamp, self.clock.now);
         let written = &mut self.shared.written;
         let sent_by = timed.sent_by().min(self.session.front.began.unwrap_or(now));

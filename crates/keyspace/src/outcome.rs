@@ -68,6 +68,8 @@ pub enum Cause {
     Reserved,
     /// A scan or flush is to begin, and the map may lack slots that this node has got.
     OldMap,
+    /// A `WATCH` is to be refused, and its error depends on whether more was sent with it.
+    LoneWatch,
     /// `CLUSTER NEXTMAP` waits for the map to change.
     SameMap,
     /// A new subscription is not known to the other nodes yet.

@@ -78,6 +78,11 @@ impl Locks {
         !self.holders.is_empty() && self.holders_of(key).any(is_shut) && self.forbid(key, false)
     }
 
+    /// Whether any trade has a key that it may write.
+    pub fn has_writer(&self) -> bool {
+        (self.holders.values().flatten()).any(|it| it.may_write && it.grip.strong_count() > 0)
+    }
+
     /// No other trade may be in the way. Returns false if this one has the key already.
     pub fn add(&mut self, key: &[u8], trade: TradeId, may_write: bool, grip: &Grip) -> bool {
         if self.holders_of(key).any(|it| it.trade == trade) {

@@ -23,7 +23,9 @@ use scatterback_commands::{Access, Command, Conditions, Host};
 use scatterback_keyspace::outcome::{Cause, Outcome, Stop, refused};
 use scatterback_keyspace::read_ahead::read_ahead;
 use scatterback_probes::{Mark, Mutant};
-use scatterback_protocol::door::{FULL_BYTES, Prospect, Read, Search, Sighting, Socket};
+use scatterback_protocol::door::{
+    FULL_BYTES, Prospect, Read, Search, Sighting, Socket, may_search_under_tls,
+};
 use scatterback_protocol::stamp::GRACE;
 use scatterback_protocol::takeover::Fetch;
 use scatterback_protocol::{Clock, Slot, Time};
@@ -209,9 +211,13 @@ impl Connection {
     /// The front request is late. Returns whether it is to be tried again, which a look at the socket decides.
     #[cold]
     fn appeal(&mut self, now: Time, shared: &Shared) -> bool {
+        let (all, max) = (shared.census.buffer_bytes, shared.config.buffer_bytes_max);
         // A buffer grows by doubling.
-        self.door.must_not_read_on = shared.census.buffer_bytes + self.input.footprint()
-            > shared.config.buffer_bytes_max / 4 * 3;
+        let own = self.input.footprint();
+        self.door.must_not_read_on = match self.door.visitor.has_tls() {
+            true => !may_search_under_tls(own, all, max),
+            false => all + own > max / 4 * 3,
+        };
         // A look would show nothing new, and a loader may have left thousands of such writes.
         if self.door.visitor.is_reset() {
             self.door.judge(now, self.prospect());
@@ -245,6 +251,12 @@ impl Connection {
         context: &mut Context,
     ) -> Option<Step> {
         let now = context.clock.now;
+        let stop = match stop {
+            Stop::Refused(text) if self.awaits_company(&text, context) => {
+                Stop::Held(Slot::default(), Cause::LoneWatch)
+            }
+            stop => stop,
+        };
         match stop {
             Stop::Error(text) => self.output.reply.error(&text),
             Stop::Refused(text) => self.refuse(&text, tally, context),
@@ -331,6 +343,21 @@ impl Connection {
             }
         }
         None
+    }
+
+    /// Libraries write the commands that are sent together one by one, so the next may be just behind.
+    fn awaits_company(&self, error: &str, context: &Context) -> bool {
+        let now = context.clock.now;
+        error.starts_with("MOVED ")
+            && now < self.session.front.began.unwrap_or(now) + GRACE
+            && self.session.library.is_none()
+            && !self.session.has_hung_up
+            && (self.reworded(self.input.args(context.arena), error)).is_some()
+    }
+
+    fn reworded(&self, args: Args, error: &str) -> Option<String> {
+        let (end, all) = self.input.ends();
+        transactions::reword_refusal(args, &self.session, end < all, error)
     }
 
     /// Returns until when the request is held, if it still is.
@@ -668,7 +695,7 @@ impl Connection {
         }
         let args = self.input.args(context.arena);
         transactions::note_refusal(args, text, &mut self.session, context.shared);
-        let reworded = transactions::reword_refusal(args, &self.session, text);
+        let reworded = self.reworded(args, text);
         let keeps_own_order = self.session.no_hold || Mutant::OvertakeRefused.is_on();
         if Refusals::are_needed_after(text) && !keeps_own_order {
             let refusals = self.refusals.get_or_insert_default();

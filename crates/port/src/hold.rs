@@ -65,6 +65,7 @@ impl Policy {
             Claimed => (long, at_once, Slot, true, Some(BACKED_UP)),
             OwnJob | Reserved => (None, None, Job, false, None),
             OldMap => (short, None, Poll, false, Some("TRYAGAIN this node's map may be old")),
+            LoneWatch => (None, None, Poll, false, None),
             Counting => (long, None, Nothing, false, Some("TRYAGAIN the subscribers could not be counted in time")),
             Guessing => (Some(LOGIN_DELAY), None, Nothing, false, None),
             SameMap | Announcing | NoSlot => (short, None, Slot, false, Some(BACKED_UP)),

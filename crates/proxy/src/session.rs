@@ -16,7 +16,7 @@ use crate::commands::once::Once;
 use crate::commands::plan::{Plan, Slots, Step, needs_several_nodes, permit_across};
 use crate::commands::pubsub::{Family, Subscriptions};
 use crate::commands::watch::Watch;
-use crate::commands::{flush, functions, info, queues, slowlog, whole};
+use crate::commands::{flush, functions, info, queues, settings, slowlog, whole};
 use crate::foresight::changes_of;
 use crate::gates::{await_pass, gate_for};
 use crate::input::{Input, Position};
@@ -700,7 +700,7 @@ impl Session {
             "randomkey" => whole::random_key(cluster, origin).await,
             _ if entry.flushes() => flush::flush(&self.pipeline, origin, args).await,
             "config" if subcommand.as_str() == "set" => {
-                whole::tell_all(cluster, origin, args).await
+                settings::set(&self.pipeline, origin, args).await
             }
             "config" if subcommand.as_str() == "resetstat" => {
                 let reply = whole::tell_all(cluster, origin, args).await;

@@ -12,7 +12,7 @@ use crate::outcome::{Cause, NO_MAP, Outcome, SYNTAX, Stop, TOO_MUCH, error, refu
 use crate::request::Request;
 use crate::session::Stage;
 use crate::view::{LOOKUP_WORK, REQUEST_WORK_MAX, check_work};
-use crate::written::{admission, flush};
+use crate::written::{admission, carriers, flush};
 use bumpalo::Bump;
 use scatterback_datatypes::scan::{COUNT_MAX, MATCHING_WORK_MAX, Scan, Subject, slot_number};
 use scatterback_keyspace::collection::Type;
@@ -59,6 +59,12 @@ pub fn inslots(request: &mut Request) -> Outcome {
             return Err(refused("TRYAGAIN this node has another log"));
         }
         command = rest;
+    }
+    if let [word, ms] = command
+        && Keyword::new(word).as_str() == "carriers"
+        && first <= last
+    {
+        return carriers::carriers(request, SlotRange { first, last }, ms);
     }
     let mut yields_to = None;
     if let [word, stamp, rest @ ..] = command

@@ -2,12 +2,14 @@
 
 use crate::arguments::{Args, Keyword, excerpt, help, integer};
 use crate::glob;
-use crate::outcome::{Outcome, TOO_MUCH, error, error_from};
+use crate::outcome::{Outcome, SYNTAX, TOO_MUCH, error, error_from};
 use crate::reply::Reply;
 use crate::request::Request;
 use crate::stats::Stats;
+use crate::written::{admission, settings};
 use scatterback_datatypes::Call;
 use scatterback_keyspace::string;
+use scatterback_protocol::stamp::Stamp;
 use scatterback_spec::{Command, Keys};
 
 const PATTERN_BYTES_MAX: usize = 4096;
@@ -74,14 +76,25 @@ pub fn config(request: &mut Request) -> Outcome {
             request.shared.stats.swept_before = request.host.myself().map(|it| (it.log, swept));
             request.reply.ok();
         }
+        ("set", [_, _, word, stamp]) if Keyword::new(word).as_str() == "yield" => {
+            admission::adopt(
+                request,
+                Stamp::split(stamp).and_then(|it| it.1).ok_or(SYNTAX)?,
+            )?;
+            request.args = &request.args[..4];
+            return config(request);
+        }
         ("set", [name, size]) if Keyword::new(name).as_str() == "disk-rate" => {
             let rate = crate::sizes::rate(&String::from_utf8_lossy(size));
             let rate = rate.map_err(|why| error_from(format!("ERR disk-rate: {why}")))?;
+            settings::admit(request, "disk-rate")?;
             request.host.set_disk_rate(rate);
             request.reply.ok();
         }
         ("set", [name, us]) if name.eq_ignore_ascii_case(b"slowlog-log-slower-than") => {
-            request.shared.slowlog.threshold_us = integer(us)?;
+            let us = integer(us)?;
+            settings::admit(request, "slowlog-log-slower-than")?;
+            request.shared.slowlog.threshold_us = us;
             request.reply.ok();
         }
         ("set", [name, _, ..]) => {

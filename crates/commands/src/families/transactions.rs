@@ -101,7 +101,15 @@ pub fn unwatch(request: &mut Request) -> Outcome {
     if request.session.transaction.is_some() {
         return push(request, queued_unwatch()?, None);
     }
-    request.session.watched.clear(&mut request.shared.watches);
+    let session = &mut *request.session;
+    // So go-redis 8 answers a refused `WATCH`, however it has greeted.
+    if request.args[0] == b"unwatch"
+        && session.watched.lacks_guard(None)
+        && (session.last_request.1).is_some_and(|it| it.name().as_str() == "watch")
+    {
+        session.greets_as_go_redis = Some(true);
+    }
+    session.watched.clear(&mut request.shared.watches);
     request.reply.ok();
     Ok(())
 }
@@ -173,9 +181,17 @@ pub fn note_refusal(args: Args, why: &str, session: &mut Session, shared: &mut S
 
 /// The error that a refused request gets instead, if any. go-redis reports success for a transaction that never
 /// ran if its last `WATCH` got `-MOVED`. It would after `-READONLY` too (journal/refused-watches.md).
-pub fn reword_refusal(args: Args, session: &Session, error: &str) -> Option<String> {
+///
+/// It waits for the reply. A `WATCH` that `is_followed` is another library's, which would repeat it behind the next
+/// command if only that were redirected.
+pub fn reword_refusal(
+    args: Args,
+    session: &Session,
+    is_followed: bool,
+    error: &str,
+) -> Option<String> {
     let (slot, owner) = error.strip_prefix("MOVED ")?.split_once(' ')?;
-    (is_watch(args) && session.may_be_go_redis(args[0])).then(|| {
+    (is_watch(args) && !is_followed && session.may_be_go_redis(args[0])).then(|| {
         format!("TRYAGAIN slot {slot} is at {owner}: read the map again, as ReloadState does")
     })
 }

@@ -17,7 +17,7 @@ use crate::outcome::{Cause, Outcome, Stop, refused};
 use crate::receipts::{self, RequestId};
 use crate::request::Request;
 use crate::waits::{BACKLOG_MAX, OWED, WAITED_IN_VAIN};
-use crate::written::{Timed, Verdict, admission};
+use crate::written::{Timed, Verdict, admission, carriers};
 use scatterback_datatypes::NAME_TAKEN;
 use scatterback_keyspace::borrowed::{Borrowed, tie_share};
 use scatterback_log::{Kind, Write, WriteList};
@@ -68,6 +68,9 @@ pub fn run<'a>(request: &mut Request<'a>, args: Args<'a>, id: Option<RequestId>)
         }
     }
     request.host.map().ok_or(crate::outcome::NO_MAP)?;
+    if carriers::must_wait(request) && request.session.front.trade.is_none() {
+        return Err(Stop::Held(home_of(args)?, Cause::Kept));
+    }
     let (session, trades) = (&*request.session, &mut request.shared.trades);
     let mut attempt = match session
         .front
@@ -493,6 +496,7 @@ impl Attempt {
     ) {
         // Other slots have gone on from the instant of its run, so no read may come before it any more.
         has_writes.then(|| host.log().note_expiry_seen(0));
+        trades.decided_at = now;
         trades.loans.end(self.id, self.id.home);
         trades.note_freed(self.id.home);
         let written = std::mem::take(&mut self.progress.written);

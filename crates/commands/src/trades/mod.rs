@@ -110,6 +110,8 @@ pub struct Trades {
     /// Keys have come free since the last poll began.
     has_freed: bool,
     map_version: u64,
+    /// When the last one took effect whose home is here.
+    pub(crate) decided_at: Time,
     pub counts: Counts,
 }
 

@@ -15,12 +15,14 @@
 //! the writes that are sent later wait. Earlier ones need not, since its client was still there after them.
 
 pub mod admission;
+pub mod carriers;
 mod clocks;
 pub mod dating;
 pub mod effect;
 pub mod flush;
 mod inherited;
 mod ring;
+pub mod settings;
 
 pub use clocks::Timed;
 pub use named::{Class, Named, hash};
@@ -36,7 +38,7 @@ use scatterback_probes::Mutant;
 use scatterback_protocol::stamp::{GRACE, Stamp, Undated, door_of};
 use scatterback_protocol::trade::{Removal, TradeId};
 use scatterback_protocol::{FeatureLevel, Slot, Time};
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 /// So many of a request's keys are kept for its repeat.
@@ -58,6 +60,9 @@ pub struct Written {
     flushes: VecDeque<Deed>,
     flushed_at: Option<Time>,
     leftovers: flush::Leftovers,
+    carriers: carriers::Carriers,
+    /// As `flushes`, for each setting that has been changed.
+    settings: BTreeMap<&'static str, VecDeque<Deed>>,
     /// For each key, the late writes for whose repeats it is kept, the oldest first.
     kept: foldhash::HashMap<u64, VecDeque<Keeper>>,
     swept_at: Time,
@@ -89,6 +94,19 @@ pub enum Verdict {
 
 fn tag_of(trade: TradeId) -> u64 {
     hash(scatterback_protocol::message::encode(&trade)) | 1
+}
+
+/// The deed takes the place of its door's last, and counts from no earlier than that.
+fn note_by_door(deeds: &mut VecDeque<Deed>, mut deed: Deed) {
+    let same = (deeds.iter()).position(|it| door_of(it.writer) == door_of(deed.writer));
+    let oldest = (deeds.len() == FLUSHES_MAX).then_some(0);
+    if let Some(earlier) = same.or(oldest).and_then(|it| deeds.remove(it)) {
+        deed.at = deed.at.max(earlier.at);
+        if same.is_some() && earlier.date != Time::NEVER {
+            deed.date = deed.date.max(earlier.date);
+        }
+    }
+    deeds.push_back(deed);
 }
 
 impl Written {
@@ -335,17 +353,7 @@ impl Written {
     }
 
     pub fn note_flush(&mut self, timed: &Timed, now: Time) {
-        let mut deed = timed.deed(now);
-        let mut all = self.flushes.iter();
-        let same = all.position(|it| door_of(it.writer) == door_of(deed.writer));
-        let oldest = (self.flushes.len() == FLUSHES_MAX).then_some(0);
-        if let Some(earlier) = same.or(oldest).and_then(|it| self.flushes.remove(it)) {
-            deed.at = deed.at.max(earlier.at);
-            if same.is_some() && earlier.date != Time::NEVER {
-                deed.date = deed.date.max(earlier.date);
-            }
-        }
-        self.flushes.push_back(deed);
+        note_by_door(&mut self.flushes, timed.deed(now));
         self.flushed_at = Some(now);
     }
 

@@ -5,6 +5,7 @@ use crate::rig::{Rig, START_MS, catching, encode};
 use scatterback_commands::{Access, Config, Writes};
 use scatterback_log::{Dates, Kind, dates};
 use scatterback_probes::Mutant;
+use scatterback_protocol::door::{Read, Sighting, Socket};
 use scatterback_protocol::machine::{ClientId, ClientPort};
 use scatterback_protocol::stamp::{Stamp, reading_in};
 use scatterback_protocol::{FeatureLevel, Seq, Slot, Time};
@@ -712,7 +713,7 @@ fn a_link_that_was_reset_before_its_first_request_runs_no_other() {
         let rig = &mut Rig::new();
         begin(rig);
         rig.wait_ms(100);
-        rig.show(1, scatterback_protocol::door::Socket::Reset);
+        rig.show(1, Socket::Reset);
         rig.send(1, &format!("{greeting};SET k 1"));
         rig.save();
         assert_eq!(rig.ask("EXISTS k"), expected);
@@ -737,4 +738,71 @@ fn a_lent_client_is_to_be_taken_back_when_it_blocks_under_tls() {
         assert_eq!(rig.clients.is_calm(client), !has_tls);
         assert_eq!(rig.clients.next_ready(), has_tls.then_some(client));
     }
+}
+
+#[test]
+fn a_direct_clients_setting_undoes_a_later_one_only_if_that_client_is_still_there() {
+    for (socket, expected) in [(Socket::Reset, "$1 2"), (Socket::Open, "$1 1")] {
+        let rig = &mut Rig::new();
+        let sent = begin(rig).date;
+        assert_eq!(rig.ask("CONFIG SET slowlog-log-slower-than 2"), "+OK");
+        let sighting = Sighting {
+            socket,
+            ..Sighting::default()
+        };
+        rig.sockets.insert(1, sighting);
+        if socket == Socket::Reset {
+            rig.clients
+                .observe(ClientId(1), rig.clock.now, sighting, sent);
+        }
+        let request = b"CONFIG SET slowlog-log-slower-than 1\r\n";
+        (rig.clients).receive_dated(ClientId(1), request, Read::at_once(request.len(), sent));
+        rig.wait_ms(10);
+        assert!(
+            rig.ask("CONFIG GET slowlog*").ends_with(expected),
+            "{socket:?}"
+        );
+    }
+}
+
+#[test]
+fn a_loader_under_tls_is_searched_for_its_goodbye_although_most_memory_is_taken() {
+    assert_eq!(reply_to_a_loader_beside(8 << 20), "+OK");
+}
+
+#[test]
+#[should_panic(expected = "it is still there")]
+fn known_bug_a_loader_under_tls_is_refused_when_no_memory_is_left() {
+    assert!(
+        reply_to_a_loader_beside(10_000_000) == "+OK",
+        "it is still there"
+    );
+}
+
+/// Another client holds so many bytes of 10 MiB. The loader's socket is full until its write has been late.
+fn reply_to_a_loader_beside(bytes: usize) -> String {
+    let rig = &mut Rig::with(Config {
+        buffer_bytes_max: 10 << 20,
+        ..Config::default()
+    });
+    let (sent, loader) = (begin(rig).date, ClientId(1));
+    rig.ask("SET k other");
+    let unfinished = &encode(&["SET", "h", &".".repeat(bytes)])[..bytes];
+    rig.send_bytes(2, unfinished);
+    rig.clients.note_tls(loader);
+    let sighting = Sighting {
+        socket: Socket::Full,
+        ..Sighting::default()
+    };
+    rig.sockets.insert(1, sighting);
+    let read = Read {
+        is_drained: false,
+        ..Read::at_once(1 << 16, sent)
+    };
+    rig.clients.receive_dated(loader, b"SET k mine\r\n", read);
+    rig.wait_ms(5);
+    rig.sockets.remove(&1);
+    rig.wait_ms(30);
+    rig.save();
+    rig.read(1)
 }

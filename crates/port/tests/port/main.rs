@@ -2,6 +2,7 @@
 //! served.
 
 mod blocking;
+mod carriers;
 mod clocks;
 mod collections;
 mod commits;

@@ -169,7 +169,7 @@ fn so_is_a_nameless_client_that_greets_as_go_redis_does() {
         let mut rig = Rig::new();
         rig.ask(greeting);
         rig.host.access = Access::Moved(addr(2));
-        assert!(rig.ask("watch k").starts_with(code), "{greeting}");
+        assert!(rig.ask_patiently("watch k").starts_with(code), "{greeting}");
         // It may be one that has sent its transaction already.
         rig.host.access = Access::Open;
         assert!(!rig.ask(GUARDED).ends_with("+OK"), "{greeting}");
@@ -235,13 +235,47 @@ fn known_bug_a_watch_of_go_redis_8_is_redirected_after_a_bare_info() {
     );
 }
 
-/// It repeats a command that gets `-TRYAGAIN` later than one that gets `-MOVED`.
+#[test]
+fn but_not_again_once_it_has_answered_that_with_unwatch() {
+    for (between, code) in [("unwatch", "-TRYAGAIN"), ("get k;unwatch", "-MOVED")] {
+        let mut rig = Rig::new();
+        rig.ask("info");
+        rig.host.access = Access::Moved(addr(2));
+        rig.ask("watch k");
+        rig.ask(between);
+        assert!(rig.ask_patiently("watch k").starts_with(code), "{between}");
+    }
+}
+
+/// ioredis repeats a command that gets `-TRYAGAIN` later than one that gets `-MOVED`.
+#[test]
+fn a_watch_is_redirected_like_the_read_that_was_sent_with_it() {
+    for greeting in ["ping", "hello 3"] {
+        for gap_ms in [0, 15] {
+            assert_eq!(codes_of_watch_and_read(greeting, gap_ms), ["-MOVED"; 2]);
+        }
+    }
+}
+
 #[test]
 #[should_panic(expected = "ioredis repeats the WATCH behind its GET")]
-fn known_bug_without_its_ready_check_ioredis_gets_different_errors_for_a_watch_and_its_read() {
+fn known_bug_without_its_ready_check_ioredis_gets_different_errors_for_a_watch_and_a_late_read() {
+    let codes = codes_of_watch_and_read("ping", 50);
+    assert_eq!(
+        codes[0], codes[1],
+        "ioredis repeats the WATCH behind its GET"
+    );
+}
+
+fn codes_of_watch_and_read(greeting: &str, gap_ms: u64) -> Vec<String> {
     let mut rig = Rig::new();
+    rig.ask(greeting);
     rig.host.access = Access::Moved(addr(2));
-    let answers = ["watch k", "get k"].map(|it| rig.ask(it));
-    let [watch, get] = answers.each_ref().map(|it| it.split(' ').next());
-    assert_eq!(watch, get, "ioredis repeats the WATCH behind its GET");
+    rig.send(0, "watch k");
+    rig.wait_ms(gap_ms);
+    rig.send(0, "get k");
+    rig.wait_ms(2);
+    let replies = rig.read(0);
+    let codes = replies.split(' ').filter(|it| it.starts_with('-'));
+    codes.map(str::to_owned).collect()
 }

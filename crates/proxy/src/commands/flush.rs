@@ -3,8 +3,11 @@
 //! It goes key by key, and leaves those that were written after its client was last seen (rule: no-late-writes).
 //! If it has left any and the client is still there, it goes again with that sign of life, and the master keeps those
 //! keys for it. A repeat is stopped if the client closes. Below feature level 9 it leaves no key.
+//!
+//! A write such as `RENAME` can carry old data from a key that the flush has yet to reach into one that it has passed.
+//! So the masters are asked whether any such *carrier* has run. If so, all is flushed again while they wait.
 
-use super::whole::{RANGES_AT_ONCE, in_slots, sum_up};
+use super::whole::{RANGES_AT_ONCE, in_all_ranges, in_slots, sum_up};
 use crate::cluster::{Cluster, Lane};
 use crate::fence;
 use crate::machine::{Ask, GIVEN_UP, Routes};
@@ -23,12 +26,15 @@ use scatterback_resp::words::Args;
 use scatterback_spec::FLUSH_LEFT_KEYS;
 use std::cell::Cell;
 use std::rc::Rc;
+use std::time::Duration;
 use tokio::sync::oneshot;
-use tokio::time::{sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 /// A master of release 0.6.0 keeps no keys for a repeat, so under load no dated pass would end the flush. While the
 /// cluster may have one, the pass after so many repeats leaves no key. Other masters need two.
 const DATED_REPEATS_MAX: usize = 4;
+/// Carriers wait for so long at most. A flush that takes longer is not made again for them.
+const CARRIERS_WAIT: Duration = Duration::from_millis(500);
 
 struct Flush<'a> {
     pipeline: &'a Rc<Pipeline>,
@@ -64,8 +70,6 @@ pub async fn flush(
         to_stop: Cell::new(0),
         has_left_keys: Cell::new(false),
     };
-    let runs = stream::iter(seat.cluster.map().ranges()).map(|slots| flush.cover(slots));
-    let runs = runs.buffer_unordered(RANGES_AT_ONCE).collect();
     let watch = async {
         seat.has_hung_up.wait().await;
         if flush.to_stop.get() > 0 {
@@ -73,14 +77,10 @@ pub async fn flush(
         }
         std::future::pending().await
     };
-    let results = tokio::select! {
+    tokio::select! {
         biased;
         never = watch => never,
-        results = runs => results,
-    };
-    match sum_up(results) {
-        Ok(_) if flush.has_left_keys.get() => Err(Error::Unknown(GIVEN_UP.into())),
-        result => result,
+        reply = flush.run() => reply,
     }
 }
 
@@ -92,11 +92,72 @@ pub fn stop(cluster: &Cluster, origin: Origin) {
 }
 
 impl Flush<'_> {
+    async fn run(&self) -> Result<Vec<u8>, Error> {
+        let (cluster, began) = (&*self.pipeline.host.cluster, Instant::now());
+        let reply = self.cover_all(None).await?;
+        if cluster.home.has_reached(FeatureLevel::RELEASE_0_7)
+            && began.elapsed() < CARRIERS_WAIT
+            && self.has_carrier_run(began, Duration::ZERO).await == Some(true)
+            && self.sign_of_life(None).await.is_some()
+        {
+            let result = self.outrun_carriers().await;
+            self.has_carrier_run(began, Duration::ZERO).await;
+            result?;
+        }
+        Ok(reply)
+    }
+
+    async fn outrun_carriers(&self) -> Result<(), Error> {
+        let end = Instant::now() + CARRIERS_WAIT;
+        let is_needed = async |since| {
+            let wait = end - Instant::now();
+            !wait.is_zero() && self.has_carrier_run(since, wait).await == Some(true)
+        };
+        let mut began = self.origin.arrived;
+        while is_needed(began).await {
+            // Those that are under way are to end first.
+            sleep(GRACE / 4).await;
+            began = Instant::now();
+            let Some(seen) = self.sign_of_life(None).await else {
+                break;
+            };
+            // The first round has had its effect.
+            (self.cover_all(Some(seen)).await).map_err(
+                |(Error::NoEffect(why) | Error::Unknown(why) | Error::Server(why))| {
+                    Error::Unknown(why)
+                },
+            )?;
+        }
+        Ok(())
+    }
+
+    /// Further ones are to `wait` for so long. None if a master does not say in time.
+    async fn has_carrier_run(&self, since: Instant, wait: Duration) -> Option<bool> {
+        let (wait_ms, mut has_run) = (wait.as_millis().to_string(), false);
+        let args: Args = &[b"CARRIERS", wait_ms.as_bytes()];
+        let asked = in_all_ranges(&self.pipeline.host.cluster, self.origin, args, |reply| {
+            let age = Duration::from_micros(frames::integer(reply)?.try_into().ok()?);
+            has_run |= age <= since.elapsed();
+            Some(())
+        });
+        timeout(CARRIERS_WAIT, asked).await.ok()?.ok()?;
+        Some(has_run)
+    }
+
+    /// For a repeat, `seen` is when the client was.
+    async fn cover_all(&self, seen: Option<Time>) -> Result<Vec<u8>, Error> {
+        let ranges = self.pipeline.host.cluster.map().ranges();
+        let runs = stream::iter(ranges).map(|slots| self.cover(slots, seen));
+        match sum_up(runs.buffer_unordered(RANGES_AT_ONCE).collect().await) {
+            Ok(_) if self.has_left_keys.get() => Err(Error::Unknown(GIVEN_UP.into())),
+            result => result,
+        }
+    }
+
     /// The range may have several owners by now.
-    async fn cover(&self, mut slots: SlotRange) -> Result<(), Error> {
+    async fn cover(&self, mut slots: SlotRange, first_seen: Option<Time>) -> Result<(), Error> {
         let (cluster, origin) = (&*self.pipeline.host.cluster, self.origin);
-        // For a repeat, when the client was seen.
-        let (mut attempts, mut seen) = (Attempts::new(cluster, slots.first, origin), None);
+        let (mut attempts, mut seen) = (Attempts::new(cluster, slots.first, origin), first_seen);
         let mut repeats = 0;
         loop {
             let node = attempts.next_node().await?;
@@ -130,7 +191,7 @@ impl Flush<'_> {
             let Some(next) = after(last).filter(|&next| next <= slots.last) else {
                 return Ok(());
             };
-            (slots.first, seen, repeats) = (next, None, 0);
+            (slots.first, seen, repeats) = (next, first_seen, 0);
             attempts = Attempts::new(cluster, next, origin);
         }
     }

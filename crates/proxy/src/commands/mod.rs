@@ -16,6 +16,7 @@ pub mod plan;
 pub mod pubsub;
 pub mod queues;
 pub mod scripts;
+pub mod settings;
 pub mod slowlog;
 pub mod waiters;
 pub mod watch;

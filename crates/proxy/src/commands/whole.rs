@@ -12,6 +12,7 @@ use crate::request::{Attempts, Kind, Origin, Request};
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use scatterback_client::{Command, Error};
+use scatterback_protocol::stamp::LATE;
 use scatterback_resp::frames;
 use scatterback_resp::slot::{Slot, SlotRange};
 use scatterback_resp::words::Args;
@@ -133,20 +134,29 @@ pub async fn ask_all(
 
 /// For a setting that each node keeps for itself. It is repeated until every live node has it.
 pub async fn tell_all(cluster: &Cluster, origin: Origin, args: Args<'_>) -> Result<Vec<u8>, Error> {
-    let command = Command::from_words(args);
     let tell = async |node: Node| {
         let mut attempts = Attempts::new(cluster, Slot::default(), origin);
-        while !cluster.map().has_lost(node) {
-            let to = (node, origin.caller);
-            match fence::send_repeatable(cluster, &mut attempts, to, &command).await {
-                Ok(reply) => return unless_error(reply).map(drop),
-                Err(error) => attempts.pause_after(error, node).await?,
-            }
-        }
-        Ok(())
+        tell(&mut attempts, (node, origin), || Command::from_words(args)).await
     };
     let results = join_all(cluster.map().nodes().iter().copied().map(tell)).await;
     sum_up(results)
+}
+
+/// The same for one node.
+pub async fn tell(
+    attempts: &mut Attempts<'_>,
+    (node, origin): (Node, Origin),
+    command: impl Fn() -> Command,
+) -> Result<(), Error> {
+    let cluster = attempts.cluster;
+    while !cluster.map().has_lost(node) {
+        match fence::send_repeatable(cluster, attempts, (node, origin.caller), &command()).await {
+            Ok(reply) => return unless_error(reply).map(drop),
+            Err(Error::NoEffect(why)) if why.starts_with(LATE) => return Err(Error::Server(why)),
+            Err(error) => attempts.pause_after(error, node).await?,
+        }
+    }
+    Ok(())
 }
 
 /// The reply to a command with several parts that have effects. An error goes to the client as it
@@ -209,7 +219,7 @@ async fn scan_step(
 }
 
 /// Hands `take` one reply for each range. It returns None if it does not understand one.
-async fn in_all_ranges(
+pub async fn in_all_ranges(
     cluster: &Cluster,
     origin: Origin,
     args: Args<'_>,

@@ -138,28 +138,3 @@ fn known_bug_saved_replies_fill_a_cluster_that_has_little_data() {
         "saved replies have filled the memory: {refusals} got -OOM"
     );
 }
-
-/// The node refuses the older setting until it has had the newer one.
-#[test]
-#[should_panic(expected = "an older setting has come back")]
-fn known_bug_a_setting_whose_client_has_closed_at_once_undoes_a_later_one() {
-    let rate = Arc::new(std::sync::atomic::AtomicU8::new(0));
-    let set = rate.clone();
-    let rig = rig::Rig::new(1, move |it| {
-        let new = it
-            .command
-            .strip_prefix("CONFIG SET disk-rate ")?
-            .parse()
-            .ok()?;
-        if new == 1 && set.load(SeqCst) == 0 {
-            return Some("-TRYAGAIN later".into());
-        }
-        set.store(new, SeqCst);
-        Some("+OK".into())
-    });
-    send_and_close(rig.connect(), "CONFIG SET disk-rate 1");
-    sleep(PATIENCE);
-    assert_eq!(rig.connect().ask("CONFIG SET disk-rate 2", 1), "+OK");
-    assert!(await_clients(&rig, 0, 60));
-    assert!(rate.load(SeqCst) == 2, "an older setting has come back");
-}

@@ -3,7 +3,8 @@
 use crate::giving_up::await_clients;
 use crate::late::{NEW, PATIENCE};
 use crate::rig::{Rig, sleep};
-use std::sync::atomic::{AtomicI64, Ordering::SeqCst};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::SeqCst};
 
 /// Each pass is on its way for a while, and the client has sent `FLUSHALL`.
 fn with_slow_flush() -> (Rig, crate::rig::Connection) {
@@ -61,6 +62,28 @@ fn a_flush_deletes_what_is_moved_out_of_a_key_that_it_has_left() {
     assert_eq!(rig.nodes.port.ask("DBSIZE"), ":0");
 }
 
+/// Only the second node has any, and they run in so many rounds.
+#[test]
+fn a_flush_is_made_again_at_all_masters_until_no_carrier_has_run_beside_it() {
+    for rounds in 0..3 {
+        let (flushes, asked) = (AtomicI64::new(0), Arc::new(AtomicI64::new(-1)));
+        let last_wait = asked.clone();
+        let rig = Rig::new(2, move |it| {
+            if it.command.contains("FLUSHALL") {
+                flushes.fetch_add(1, SeqCst);
+                return Some("+OK".into());
+            }
+            let (_, wait_ms) = it.command.split_once("CARRIERS ")?;
+            asked.store(wait_ms.parse().unwrap(), SeqCst);
+            let has_run = it.node == 1 && flushes.load(SeqCst) <= 2 * rounds;
+            Some(if has_run { ":0" } else { ":60000000" }.into())
+        });
+        assert_eq!(rig.connect().ask("FLUSHALL", 1), "+OK");
+        assert_eq!(rig.seen("FLUSHALL").len() as i64, 2 * (rounds + 1));
+        assert_eq!(last_wait.load(SeqCst), 0, "they are left waiting");
+    }
+}
+
 #[test]
 fn a_flush_ends_at_a_master_of_release_0_6_whose_every_dated_pass_leaves_keys() {
     let rig = Rig::real(
@@ -108,4 +131,35 @@ fn a_change_of_the_functions_takes_no_revision_from_after_its_clients_close_but_
     assert_eq!(changes_made(PATIENCE / 2, false), 2);
     assert_eq!(changes_made(PATIENCE * 2, true), 2);
     assert_eq!(changes_made(PATIENCE / 2, true), 0);
+}
+
+/// The node refuses the older setting until it has had the newer one.
+#[test]
+fn a_setting_undoes_a_later_one_only_if_its_client_is_still_there() {
+    const NAME: &str = "slowlog-log-slower-than";
+    for (stays, has_rival, expected) in [(false, true, 2), (true, true, 1), (false, false, 1)] {
+        let is_over = Arc::new(AtomicBool::new(false));
+        let is_ready = is_over.clone();
+        let rig = Rig::real(
+            |_| {},
+            move |it| {
+                (it.command.contains("than 1") && !is_ready.load(SeqCst))
+                    .then(|| "-TRYAGAIN later".into())
+            },
+        );
+        let mut client = rig.connect();
+        client.ask(&format!("CONFIG SET {NAME} 1"), 0);
+        let client = stays.then_some(client);
+        rig.await_request("than 1", 0);
+        sleep(PATIENCE);
+        if has_rival {
+            assert_eq!(rig.connect().ask(&format!("CONFIG SET {NAME} 2"), 1), "+OK");
+        }
+        assert_eq!(rig.connect().ask("CONFIG SET disk-rate 1MB", 1), "+OK");
+        is_over.store(true, SeqCst);
+        assert!(client.is_none_or(|mut it| it.read(1) == "+OK"));
+        assert!(await_clients(&rig, 0, 60));
+        let value = rig.nodes.port.ask(&format!("CONFIG GET {NAME}"));
+        assert!(value.ends_with(&format!("$1 {expected}")), "{value}");
+    }
 }
