@@ -115,7 +115,7 @@ fn flush_half(rig: &mut Rig) {
     }
     rig.wait_ms(100);
     rig.clients.receive(ClientId(1), b"FLUSHALL\r\n");
-    while rig.host.log.key_count(Slot::of(b"k")) as u64 > KEYS / 2 {
+    while rig.host.log.key_count(Slot::of(b"k")) > KEYS / 2 {
         rig.turn();
     }
 }
