@@ -32,7 +32,7 @@ mod peers;
 mod pulse;
 mod readiness;
 mod slicing;
-mod spin;
+pub mod spin;
 mod stalls;
 mod stream;
 mod sync_marks;
@@ -49,14 +49,13 @@ pub use arrivals::{
     read_with_arrival,
 };
 pub use clients::PortThreads;
-pub use cores::{Cores, Spinning};
+pub use cores::Cores;
 pub use disk::DataDir;
 pub use driver::{Driver, ReplicationThread};
 pub use inspector::Inspector;
 pub use live::Live;
 pub use local_peer::local_peer_reads;
 pub use notes::Notes;
-pub use spin::Spin;
 pub use sys::{
     Watched, check_hang_ups, glimpse, has_gone, has_hung_up, heard_after_data, keep_freed_memory,
     raise_file_limit, since_last_sent, take_short_turns, unacknowledged_bytes, unread_bytes,

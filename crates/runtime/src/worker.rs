@@ -1,11 +1,12 @@
 //! Threads for work that may block.
 
+use crate::{clock, spin};
 use mio::Waker;
 use scatterback_protocol::machine::Input;
 use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 /// A thread that does one job at a time. Its queue is bounded by the machine, which awaits each
 /// result.
@@ -52,12 +53,12 @@ impl<Job: Send + 'static> Worker<Job> {
 }
 
 fn next<T>(jobs: &Receiver<T>, awake_for: Duration) -> Option<T> {
-    let began = Instant::now();
-    while began.elapsed() < awake_for {
+    let began = clock::now();
+    while spin::has_core(began) && clock::now() < began + awake_for {
         if let Ok(job) = jobs.try_recv() {
             return Some(job);
         }
-        std::thread::yield_now();
+        spin::give_way();
     }
     jobs.recv().ok()
 }

@@ -1,7 +1,7 @@
 //! How many port threads are at work (journal/port-threads.md).
 //!
 //! A thread that sleeps between requests adds a waking to each, and one that waits awake takes a core. So a node uses as
-//! few as keep up, and none while it is lightly used or the machine is crowded.
+//! few as keep up, and none while it is lightly used or others keep taking the serving thread's core.
 
 use scatterback_protocol::Time;
 use std::time::Duration;
@@ -59,7 +59,7 @@ impl Staffing {
     }
 
     /// Returns how many are to be at work.
-    pub fn review(&mut self, reading: Reading, are_cores_spare: impl FnOnce() -> bool) -> usize {
+    pub fn review(&mut self, reading: Reading, has_core: bool) -> usize {
         let (rate, busy) = reading.since(std::mem::replace(&mut self.window_began, reading));
         let most = match self.allowed {
             PortThreads::UpTo(most) => most,
@@ -67,7 +67,7 @@ impl Staffing {
         };
         let count = self.at_work;
         let wanted = if count == 0 {
-            usize::from(rate >= RATE_FOR_FIRST && are_cores_spare())
+            usize::from(rate >= RATE_FOR_FIRST && has_core)
         } else if busy >= SATURATED * count as f32 {
             count * GROWTH
         } else if reading.at < self.period_began.at + PERIOD {
@@ -103,7 +103,7 @@ mod tests {
     use super::*;
 
     /// How many are at work after each phase, which has a length in windows, and reads a second of 10 µs each.
-    fn staff(phases: &[(u32, u32)], are_cores_spare: bool) -> Vec<usize> {
+    fn staff(phases: &[(u32, u32)], has_core: bool) -> Vec<usize> {
         let (mut staffing, mut reading) =
             (Staffing::new(PortThreads::UpTo(12)), Reading::default());
         let mut run = |&(windows, rate): &(u32, u32)| {
@@ -112,7 +112,7 @@ mod tests {
                 reading.reads += u64::from(rate / 100);
                 reading.busy +=
                     (Duration::from_micros(10) * rate / 100).min(WINDOW * staffing.at_work as u32);
-                staffing.at_work = staffing.review(reading, || are_cores_spare);
+                staffing.at_work = staffing.review(reading, has_core);
             }
             staffing.at_work
         };

@@ -7,8 +7,10 @@
 use super::{Credentials, Process, Role, Settings, StoreKind};
 use crate::flags::word;
 use scatterback_protocol::Addr;
+use scatterback_runtime::Cores;
 use std::fmt::Display;
 use std::net::Ipv4Addr;
+use std::num::NonZeroUsize;
 use std::path::Path;
 use std::time::Duration;
 
@@ -18,9 +20,6 @@ const NODES_PER_CORE_MAX: usize = 8;
 /// they yield, naps did harm.
 const NAPPING_NODES_MIN: usize = 64;
 const NAP_PER_NODE_US: usize = 200;
-/// A node cannot tell that it shares its cores with others, so it is told when they have fewer each.
-const CORES_PER_NODE_FOR_TWO_THREADS: usize = 4;
-const CORES_PER_NODE_FOR_THREE_THREADS: usize = 6;
 
 const STORE_MEMBERS: usize = 5;
 const ELECTION_TIMEOUT_MIN: Duration = Duration::from_millis(150);
@@ -35,9 +34,8 @@ const STORE_PEER_NET: u8 = 80;
 /// `LOCAL_CLUSTER_CORES` gives another number.
 pub fn cores() -> usize {
     let given = std::env::var("LOCAL_CLUSTER_CORES").ok();
-    (given.and_then(|text| text.parse().ok()))
-        .or(std::thread::available_parallelism().ok())
-        .map_or(usize::MAX, usize::from)
+    (given.and_then(|text| text.parse::<NonZeroUsize>().ok()))
+        .map_or(Cores::of_this_process().count, usize::from)
 }
 
 pub struct Plan<'a> {
@@ -98,12 +96,12 @@ impl Plan<'_> {
         let cores = cores();
         if settings.nodes > cores.saturating_mul(NODES_PER_CORE_MAX) {
             node.argv.push("--yield-cpu".into());
-        } else {
-            let has_room = settings.nodes * CORES_PER_NODE_FOR_TWO_THREADS <= cores;
-            node.flag("replication-thread", if has_room { "on" } else { "off" });
-            if has_room && settings.nodes * CORES_PER_NODE_FOR_THREE_THREADS > cores {
-                node.flag("answering-thread", "off");
-            }
+        }
+        // A node cannot tell that it shares its cores with others.
+        let share = (cores / settings.nodes).max(1);
+        node.flag("cores", share);
+        if share * settings.nodes > Cores::of_this_process().count {
+            node.flag("spin", "off");
         }
         if settings.nodes >= NAPPING_NODES_MIN
             && (2..NODES_PER_CORE_MAX).contains(&(settings.nodes / cores))

@@ -1,7 +1,8 @@
 //! `scatterback node`
 
+use super::threads::{self, Threads};
 use super::{Common, container, hostname, public_addr, random_seed, watcher};
-use crate::flags::{self, Choice, Durability};
+use crate::flags::{self, Durability};
 use crate::users;
 use clap::Args;
 use clap::builder::NonEmptyStringValueParser;
@@ -13,10 +14,11 @@ use scatterback_protocol::exit::Watch;
 use scatterback_protocol::map::Profile;
 use scatterback_protocol::{Addr, Time, Timing, disk};
 use scatterback_runtime::crowding::{self, Yielding};
+use scatterback_runtime::spin::{self, Spin};
 use scatterback_runtime::tls::Acceptor;
 use scatterback_runtime::{
-    DataDir, Driver, Inspector, Live, Notes, PortThreads, ReplicationThread, Shared, Spinning,
-    allocator, clock, hardware, keeper,
+    Cores, DataDir, Driver, Inspector, Live, Notes, ReplicationThread, Shared, allocator, clock,
+    hardware, keeper,
 };
 use scatterback_workers::{self as workers, Limits, Pace};
 use std::path::{Path, PathBuf};
@@ -25,20 +27,10 @@ use std::task::Wake;
 use std::time::Duration;
 
 const NEWS_PAUSE: Duration = Duration::from_millis(250);
-/// Both threads wait awake, and the disk's workers and the kernel need cores too.
-const CORES_FOR_TWO_THREADS: usize = 4;
-const CORES_FOR_THREE_THREADS: usize = 6;
 /// The least that `--job-memory` is by default. A union of a million members takes about half of that.
 const JOB_BYTES_MIN: u64 = 512 << 20;
 /// It is at least as much as `--memory` up to this, which is enough for five million.
 const JOB_BYTES_AMPLE: u64 = 2 << 30;
-
-/// Beyond this, the serving thread is the limit.
-const PORT_THREADS_MAX: usize = 12;
-
-/// None is auto.
-#[derive(Clone, Copy)]
-struct PortThreadsFlag(Option<usize>);
 
 /// Lets a job's thread give the node a turn.
 struct JobWaker(Arc<OnceLock<Inspector<Node>>>);
@@ -121,24 +113,8 @@ pub struct Flags {
     /// Let clients use FLUSHALL and FLUSHDB
     #[arg(long)]
     allow_flush: bool,
-    /// Whether a busy node polls for requests instead of sleeping. With auto, it does so while some of its cores are idle
-    #[arg(long, default_value = "auto")]
-    spin: Choice,
-    /// The same as --spin off --replication-thread off
-    #[arg(long, conflicts_with_all = crate::config::NO_SPIN_PARTS)]
-    no_spin: bool,
-    /// Whether replication has a thread of its own, so that reads do not wait behind it. With auto,
-    /// it has one if the node may use four cores. Turn it off where several nodes share their cores
-    #[arg(long, default_value = "auto")]
-    replication_thread: Choice,
-    /// Whether a node with a replication thread has another that confirms other nodes' reads. With
-    /// auto, it has one if it may use six cores
-    #[arg(long, default_value = "auto")]
-    answering_thread: Choice,
-    /// How many further threads read and write clients' sockets, and answer plain reads. With auto, a node
-    /// that has a replication thread uses as many as its load needs, up to what its cores allow
-    #[arg(long, value_name = "COUNT", default_value = "auto", value_parser = port_threads)]
-    port_threads: PortThreadsFlag,
+    #[command(flatten)]
+    threads: threads::Flags,
     /// Do not start the watcher, a small process that reports this node's exit at once. After a
     /// crash, the node's keys then wait until its lease has run out
     #[arg(long)]
@@ -311,29 +287,20 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         },
     });
     inherit(&mut node, &flags.data_dir, common.timing());
-    let has_replication_thread = match flags.replication_thread {
-        Choice::Auto if flags.no_spin || flags.yield_cpu => false,
-        Choice::Auto => std::thread::available_parallelism()
-            .is_ok_and(|cores| cores.get() >= CORES_FOR_TWO_THREADS),
-        choice => choice == Choice::On,
-    };
-    let has_answering_thread = match flags.answering_thread {
-        Choice::Auto => std::thread::available_parallelism()
-            .is_ok_and(|cores| cores.get() >= CORES_FOR_THREE_THREADS),
-        choice => choice == Choice::On,
-    };
-    let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    let port_threads = match flags.port_threads.0 {
-        Some(count) => PortThreads::Always(count),
-        None if has_replication_thread => PortThreads::UpTo(port_threads_for(cores)),
-        None => PortThreads::Always(0),
-    };
-    let spinning = match flags.spin {
-        Choice::Auto if flags.no_spin => Spinning::Never,
-        Choice::Auto if has_replication_thread => Spinning::OnOwnCores,
-        Choice::Auto => Spinning::OnSpareCores,
-        Choice::On => Spinning::Always,
-        Choice::Off => Spinning::Never,
+    let Threads {
+        has_replication_thread,
+        has_answering_thread,
+        port_threads,
+        spins,
+    } = (flags.threads).choose(Cores::of_this_process(), flags.yield_cpu);
+    if flags.threads.insists_on_spinning() {
+        spin::insist();
+    }
+    let spin = move || {
+        spins.then(match has_replication_thread {
+            true => Spin::default,
+            false => Spin::for_both_halves,
+        })
     };
     let (listen, addr, timing) = (common.peer_addr, profile.peer_addr, common.timing());
     let client_addr = flags.client_addr;
@@ -351,10 +318,10 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
                 true => driver,
                 false => with_its_own(driver),
             };
-            Ok(driver.with_tls(tls, None).with_spinning(spinning))
+            Ok(driver.with_tls(tls, None).with_spin(spin()))
         })?;
         if has_answering_thread {
-            let equip = move |driver| with_questions(driver).with_spinning(spinning);
+            let equip = move |driver| with_questions(driver).with_spin(spin());
             thread.add_answering(for_answering, timing, equip)?;
         }
         Driver::beside(node, thread, timing)?.with_datagrams(any_port, addr, peer_tls.as_ref())
@@ -367,10 +334,10 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
     };
     let mut driver = driver
         .with_clients(flags.client_addr, |node| node.clients())?
-        .with_port_threads(port_threads, (listen, addr), peer_tls.as_ref(), spinning)
+        .with_port_threads(port_threads, (listen, addr), peer_tls.as_ref(), spins)
         .with_signals()?
         .with_tls(peer_tls.clone(), client_tls)
-        .with_spinning(spinning)
+        .with_spin(spin())
         .with_nap(flags.nap)
         .with_yielding(yielding, Node::is_restoring)
         .with_page_worker(!flags.yield_cpu);
@@ -437,20 +404,6 @@ fn nap(text: &str) -> Result<Duration, String> {
     let nap = flags::time(text).ok();
     (nap.filter(|it| it.as_millis() <= 10))
         .ok_or_else(|| "expected a time up to 10ms, such as 600us".into())
-}
-
-fn port_threads(text: &str) -> Result<PortThreadsFlag, String> {
-    match text.parse() {
-        Ok(count @ ..=64) => Ok(PortThreadsFlag(Some(count))),
-        _ if text == "auto" => Ok(PortThreadsFlag(None)),
-        _ => Err("expected auto, or a number up to 64".into()),
-    }
-}
-
-/// The serving, replication and answering threads and the disk's worker get a core each. On a small machine
-/// that would leave cores idle (journal/port-threads.md).
-fn port_threads_for(cores: usize) -> usize {
-    (cores.saturating_sub(4).clamp(4, PORT_THREADS_MAX)).min(cores)
 }
 
 fn follow_coordinators(hosts: &[Host], node: &Inspector<Node>) {

@@ -9,8 +9,9 @@ use scatterback_names::Host;
 use scatterback_protocol::Addr;
 use scatterback_proxy::kernel::{LinuxProcess, Listener};
 use scatterback_proxy::{Access, Common, Config, Proxy, Stats};
+use scatterback_runtime::spin::{self, Spin};
 use scatterback_runtime::tls::Acceptor;
-use scatterback_runtime::{Cores, Live, Spin, clock};
+use scatterback_runtime::{Cores, Live, clock};
 use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
@@ -62,7 +63,7 @@ pub struct Flags {
     /// How many threads serve clients. Each connection stays with one [default: one for each core, up to 4]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u8).range(1..=64))]
     threads: Option<u8>,
-    /// Always sleep between requests. By default, a busy proxy polls for them on a spare core
+    /// Always sleep between requests. By default, a busy proxy polls for them, unless other programs keep taking its core
     #[arg(long)]
     no_spin: bool,
     #[command(flatten)]
@@ -145,9 +146,12 @@ async fn serve(flags: &Flags, config: Config) -> Result<()> {
             listen_at(path).with_context(|| format!("cannot listen on {}", path.display()))?;
         listeners.push(Arc::new(kernel.listen_locally(listener)?));
     }
-    let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    let threads = flags.threads.map_or(cores.min(THREADS_MAX), usize::from);
-    let (common, spins) = (Common::new(config, threads)?, !flags.no_spin);
+    let cores = Cores::of_this_process();
+    let threads = flags
+        .threads
+        .map_or(cores.count.min(THREADS_MAX), usize::from);
+    let common = Common::new(config, threads)?;
+    let spins = !flags.no_spin && cores.allow_spinning();
     let start = move |thread| {
         let proxy = Proxy::new(common, thread, kernel.for_this_thread()?);
         if spins {
@@ -180,15 +184,16 @@ async fn serve(flags: &Flags, config: Config) -> Result<()> {
 /// Keeps the thread polling its sockets in place of sleeping, by the same rule as a node's. It also does so while a read
 /// is under way, whose reply and three witnesses' answers could each wake it.
 async fn stay_awake(proxy: Rc<Proxy>) {
-    let (mut spin, mut cores) = (Spin::new(Cores::new()), Cores::new());
+    let mut spin = Spin::default();
     loop {
         let began = clock::now();
         let until = spin.until(began);
         let poll = async {
             let for_read = || proxy.awaits_read() && clock::now() < began + READ_SPIN_MAX;
-            let may_spin_for_read = for_read() && cores.are_spare(began);
+            let may_spin_for_read = for_read() && spin::has_core(began);
             while clock::now() < until || may_spin_for_read && for_read() {
                 yield_now().await;
+                spin::give_way();
             }
         };
         tokio::select! {
