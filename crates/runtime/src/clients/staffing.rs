@@ -19,12 +19,19 @@ const GROWTH: usize = 4;
 /// Between these two nothing changes, since each change moves all connections.
 const TOO_BUSY: f32 = 0.6;
 const AIM: f32 = 0.45;
+/// The same two for a lone thread, if a second has a core. Reads queue behind each other long before a thread is full.
+const TOO_BUSY_ALONE: f32 = 0.4;
+const AIM_ALONE: f32 = 0.3;
 
 /// How many a node may have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PortThreads {
     /// As many as its load needs.
-    UpTo(usize),
+    AsNeeded {
+        most: usize,
+        /// So many have a core in the node's budget. A burst gets no more, but a lasting load does.
+        cores: usize,
+    },
     Always(usize),
 }
 
@@ -61,24 +68,29 @@ impl Staffing {
     /// Returns how many are to be at work.
     pub fn review(&mut self, reading: Reading, has_core: bool) -> usize {
         let (rate, busy) = reading.since(std::mem::replace(&mut self.window_began, reading));
-        let most = match self.allowed {
-            PortThreads::UpTo(most) => most,
+        let (most, cores) = match self.allowed {
+            PortThreads::AsNeeded { most, cores } => (most, cores),
             PortThreads::Always(count) => return count,
         };
         let count = self.at_work;
         let wanted = if count == 0 {
             usize::from(rate >= RATE_FOR_FIRST && has_core)
-        } else if busy >= SATURATED * count as f32 {
-            count * GROWTH
+        } else if busy >= SATURATED * count as f32 && count < cores.max(GROWTH) {
+            (count * GROWTH).min(cores.max(GROWTH))
         } else if reading.at < self.period_began.at + PERIOD {
             return count;
         } else {
             let (rate, busy) = reading.since(self.period_began);
-            let needed = (busy / AIM).ceil() as usize;
-            match busy > TOO_BUSY * count as f32 {
+            let wants_second = cores >= 2 && busy > AIM_ALONE;
+            let needed = ((busy / AIM).ceil() as usize).max(1 + usize::from(wants_second));
+            let too_busy = match count == 1 && wants_second {
+                true => TOO_BUSY_ALONE,
+                false => TOO_BUSY,
+            };
+            match busy > too_busy * count as f32 {
                 true => needed,
                 false if rate < RATE_FOR_LAST && needed <= 1 => 0,
-                false => needed.clamp(1, count),
+                false => needed.min(count),
             }
         };
         self.period_began = reading;
@@ -103,9 +115,9 @@ mod tests {
     use super::*;
 
     /// How many are at work after each phase, which has a length in windows, and reads a second of 10 µs each.
-    fn staff(phases: &[(u32, u32)], has_core: bool) -> Vec<usize> {
-        let (mut staffing, mut reading) =
-            (Staffing::new(PortThreads::UpTo(12)), Reading::default());
+    fn staff(phases: &[(u32, u32)], cores: usize, has_core: bool) -> Vec<usize> {
+        let allowed = PortThreads::AsNeeded { most: 12, cores };
+        let (mut staffing, mut reading) = (Staffing::new(allowed), Reading::default());
         let mut run = |&(windows, rate): &(u32, u32)| {
             for _ in 0..windows {
                 reading.at = reading.at + WINDOW;
@@ -130,11 +142,40 @@ mod tests {
             (100, 20_000),
             (100, 100),
         ];
-        assert_eq!(staff(&phases, true), [0, 1, 12, 12, 3, 1, 0]);
+        assert_eq!(staff(&phases, 12, true), [0, 1, 12, 12, 3, 1, 0]);
     }
 
     #[test]
     fn a_node_in_a_crowd_has_none() {
-        assert_eq!(staff(&[(100, 900_000)], false), [0]);
+        assert_eq!(staff(&[(100, 900_000)], 12, false), [0]);
+    }
+
+    #[test]
+    fn a_second_thread_comes_early_only_if_it_has_a_core() {
+        let phases = [(100, 35_000), (100, 50_000), (100, 35_000), (100, 25_000)];
+        assert_eq!(staff(&phases, 2, true), [1, 2, 2, 1]);
+        assert_eq!(staff(&phases, 1, true), [1, 1, 1, 1]);
+    }
+
+    #[test]
+    fn only_a_lasting_load_takes_more_than_the_budget() {
+        let phases = [(100, 20_000), (10, 900_000), (50, 900_000)];
+        assert_eq!(staff(&phases, 3, true), [1, 4, 12]);
+    }
+
+    /// The load of each period is off by up to a tenth, one way and then the other.
+    #[test]
+    fn no_steady_load_makes_the_number_alternate() {
+        for cores in [1, 3, 12] {
+            for rate in (100..10_000)
+                .step_by(100)
+                .chain((10_000..900_000).step_by(2500))
+            {
+                let phases = [(20, rate * 11 / 10), (20, rate * 9 / 10)].repeat(20);
+                let counts = staff(&phases, cores, true);
+                let is_steady = counts[10..].iter().all(|&it| it == counts[10]);
+                assert!(is_steady, "{counts:?} at {rate} a second, {cores} cores");
+            }
+        }
     }
 }

@@ -7,6 +7,8 @@ use std::num::NonZeroUsize;
 
 const CORES_FOR_REPLICATION_THREAD: usize = 4;
 const CORES_FOR_ANSWERING_THREAD: usize = 6;
+/// The serving and replication threads, and the disk's worker.
+const OTHER_POLLERS: usize = 3;
 /// Beyond this, the serving thread is the limit.
 const PORT_THREADS_MAX: usize = 12;
 
@@ -58,13 +60,18 @@ impl Flags {
             Choice::Auto => budget >= CORES_FOR_REPLICATION_THREAD,
             choice => choice == Choice::On,
         };
-        let has_answering_thread = match self.answering_thread {
-            Choice::Auto => budget.min(cores.count) >= CORES_FOR_ANSWERING_THREAD,
-            choice => choice == Choice::On,
-        };
+        let has_answering_thread = has_replication_thread
+            && match self.answering_thread {
+                Choice::Auto => budget.min(cores.count) >= CORES_FOR_ANSWERING_THREAD,
+                choice => choice == Choice::On,
+            };
         let port_threads = match self.port_threads.0 {
             Some(count) => PortThreads::Always(count),
-            None if has_replication_thread => PortThreads::UpTo(port_threads_for(cores.count)),
+            None if has_replication_thread => PortThreads::AsNeeded {
+                most: port_threads_for(cores.count),
+                cores: (budget.min(cores.count))
+                    .saturating_sub(OTHER_POLLERS + usize::from(has_answering_thread)),
+            },
             None => PortThreads::Always(0),
         };
         let spins = match self.spin {
@@ -73,7 +80,7 @@ impl Flags {
         };
         Threads {
             has_replication_thread,
-            has_answering_thread: has_answering_thread && has_replication_thread,
+            has_answering_thread,
             port_threads,
             spins,
         }
@@ -96,4 +103,48 @@ fn port_threads(text: &str) -> Result<PortThreadsFlag, String> {
 /// that would leave cores idle (journal/port-threads.md).
 fn port_threads_for(cores: usize) -> usize {
     (cores.saturating_sub(4).clamp(4, PORT_THREADS_MAX)).min(cores)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use clap::Parser;
+
+    #[derive(Parser)]
+    struct Line {
+        #[command(flatten)]
+        flags: Flags,
+    }
+
+    fn choose(line: &str, count: usize, has_quota: bool) -> Threads {
+        let flags = Line::parse_from(format!("node {line}").split_whitespace()).flags;
+        flags.choose(Cores { count, has_quota }, false)
+    }
+
+    #[test]
+    fn the_budget_decides_the_threads_and_the_machine_how_far_a_flood_may_take_them() {
+        let as_needed = |most, cores| PortThreads::AsNeeded { most, cores };
+        for (line, count, expected) in [
+            ("", 2, (false, false, PortThreads::Always(0))),
+            ("--cores 2", 32, (false, false, PortThreads::Always(0))),
+            ("", 4, (true, false, as_needed(4, 1))),
+            ("--cores 4", 32, (true, false, as_needed(12, 1))),
+            ("--cores 7", 32, (true, true, as_needed(12, 3))),
+            ("", 16, (true, true, as_needed(12, 12))),
+        ] {
+            let it = choose(line, count, false);
+            let found = (
+                it.has_replication_thread,
+                it.has_answering_thread,
+                it.port_threads,
+            );
+            assert_eq!(found, expected, "{line} on {count}");
+        }
+    }
+
+    #[test]
+    fn only_the_operator_can_have_a_quota_spent_on_polling() {
+        assert!(choose("", 8, false).spins && choose("--spin on", 8, true).spins);
+        assert!(!choose("--cores 4", 8, true).spins && !choose("--no-spin", 8, false).spins);
+    }
 }
