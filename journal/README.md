@@ -167,6 +167,7 @@ master's keys waited until its whole log had been replayed.
 - [speed.md](speed.md): where the time goes, and the aims that we miss
 - [saved-reads.md](saved-reads.md): why a read need not wait for another client's write
 - [busy-polling.md](busy-polling.md): when a node polls instead of sleeping
+- [budget-of-cores.md](budget-of-cores.md): why polling switched itself off, the rule that replaced it, and what each thread earns
 - [port-threads.md](port-threads.md): one writer, and threads that own sockets and answer reads; why not several masters
 - [send-thread.md](send-thread.md): a second thread for sends, and when it does harm
 - [io-threads.md](io-threads.md): a pool of such threads, and fewer that poll, neither of which we kept

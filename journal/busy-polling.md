@@ -1,5 +1,7 @@
 # When a node polls instead of sleeping
 
+*[A budget of cores](budget-of-cores.md) has since replaced the test of spare cores.*
+
 **Summary.** A lone `GET` took as long as Valkey's, although the node's own work in it is under a microsecond. The rest
 is the kernel's, and above all the waking of a core that has gone to sleep. A thread that busy-polls never pays that,
 but it takes a whole core, and we also run a thousand nodes on one computer. So a node polls only while it is busy and
