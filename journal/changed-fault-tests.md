@@ -804,3 +804,7 @@ Each file lists the changes and their verdicts. Their second and third readers a
 ## The refusals of `follow`
 
 - [follow-refuses.md](changed-fault-tests/follow-refuses.md)
+
+## Deadlines between the bounds
+
+- [waiting-for-the-bounds.md](changed-fault-tests/waiting-for-the-bounds.md)

@@ -45,6 +45,6 @@ It now allows all that the crystals can have drifted since the seed began, so it
 
 ## What is left
 
-- **The audit's `power-cut-confirmed` still fails on a starved machine,** with the seeds 71011, 71021 and 71023 at once on four cores that other work shared. It allows 5 ms. The two histories that we timed had keys served 11 and 13 ms past their dates, and the others look alike. We did not find out how much of that is the era's lag, whose bounds were up to 9 ms wide, and how much the nodes' bounds.
+- The audit's `power-cut-confirmed` failed on a starved machine, with keys served 11 and 13 ms past their dates. That had [two causes](bugs/late-after-power-cuts.md), which are mended.
 - Lifetimes are as exact as the crystals, for as long as a node hears no majority or its anchor is not renewed. With a crystal that is a 64th off, that was 46 ms in seed 497 of an intermediate build.
-- A request that finds a deadline between the bounds takes the key for alive. It could wait until the lower has passed, and would then never be late. We did not build that.
+- A job or a request across slots that finds a deadline between the bounds takes the key for alive. Others wait until the lower has passed it.

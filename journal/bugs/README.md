@@ -105,6 +105,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 
 ## Fixed
 
+- [late-after-power-cuts](late-after-power-cuts.md): Keys expired up to 30 ms late after power cuts
 - [replace-after-a-switch](replace-after-a-switch.md): A new `follow --replace` overwrote a cluster in use
 - [unfenced-replicas](unfenced-replicas.md): A switch succeeded with replicas of the source unfenced
 - [dates-of-a-lagging-master](dates-of-a-lagging-master.md): An abandoned write undoes one that a master with a lagging clock has confirmed

@@ -4,6 +4,7 @@ use crate::clock_stage::{HOUR_MS, asks_time, exists, expiring_subject, is_readin
 use crate::clock_stage::{set_expiring, stray};
 use crate::stage::{SECOND, Stage, Subject, play};
 use crate::steady_time::{call, date_ms, power_off};
+use scatterback_probes::Mutant;
 use scatterback_protocol::Time;
 use scatterback_protocol::message::{Message, ToCoordinator, ToNode};
 use scatterback_sim::clients::Reply;
@@ -183,9 +184,11 @@ pub fn only_coordinators_outlast_slow_reports(world: &mut World) {
 #[test]
 fn dates_make_up_for_anchors_from_slow_reports_and_lifetimes_do_not() {
     play(6, only_coordinators_outlast_slow_reports);
-    for error_ms in [60, HOUR_MS] {
+    // Wrong clocks take dates no further than the delays explain, and not at all if they are far off.
+    for (error_ms, lag_min_ms) in [(60, -15), (HOUR_MS, 20)] {
         play(6, |world| {
-            assert!(reboot_after_slow_reports(world, error_ms) >= -5)
+            let lag_ms = reboot_after_slow_reports(world, error_ms);
+            assert!(lag_ms >= lag_min_ms, "{lag_ms}");
         });
     }
 }
@@ -215,20 +218,36 @@ fn a_lifetime_counts_from_the_latest_that_the_time_can_be() {
     play(6, pause_is_hidden_behind_slow_answers);
 }
 
+/// Returns whether a read from just before the key's end has found it, and whether that was answered by then.
+fn read_before_the_end_between_wide_bounds(world: &mut World) -> (bool, bool) {
+    let Subject { key, master, .. } = expiring_subject(world);
+    set_expiring(world, key, SECOND);
+    let end = world.now + SECOND;
+    world.obstruct(Fate::Delayed(MS * 50), SECOND * 2, |it| {
+        is_reading(&it.message) || asks_time(&it.message)
+    });
+    world.leap_clock(master, MS * 30);
+    world.run_for(end - world.now - MS * 15);
+    let outcome = (exists(world, key), world.now < end);
+    world.run_for(MS * 100);
+    assert!(!exists(world, key));
+    outcome
+}
+
 #[test]
 fn a_key_expires_by_the_earliest_that_the_time_can_be() {
     play(6, |world| {
-        let Subject { key, master, .. } = expiring_subject(world);
-        set_expiring(world, key, SECOND);
-        let end = world.now + SECOND;
-        world.obstruct(Fate::Delayed(MS * 50), SECOND * 2, |it| {
-            is_reading(&it.message) || asks_time(&it.message)
-        });
-        world.leap_clock(master, MS * 30);
-        world.run_for(end - world.now - MS * 15);
-        assert!(exists(world, key));
-        world.run_for(MS * 100);
-        assert!(!exists(world, key));
+        assert_ne!(
+            read_before_the_end_between_wide_bounds(world),
+            (false, true)
+        );
+    });
+    // Without the wait for the bounds, the read shows the lower one itself.
+    play(6, |world| {
+        Mutant::activate(Some(Mutant::AliveBetweenBounds));
+        let (is_alive, _) = read_before_the_end_between_wide_bounds(world);
+        Mutant::activate(None);
+        assert!(is_alive);
     });
 }
 
