@@ -125,6 +125,7 @@ impl Home {
 
     /// A node has shown that the cluster has reached this level.
     pub fn note_level(&self, level: u64) {
+        self.witnesses.note_level(level);
         let known = &mut self.known().level;
         *known = level.max(*known);
     }

@@ -103,7 +103,7 @@ pub mod routing {
     pub use crate::stream_ends::{BEFORE_ALL_IDS, open_stream_ends};
     pub use crate::survey::survey_seeds;
     pub use crate::wait::SLICE;
-    pub use crate::witnesses::{Asker, Asking, Fate, Load, UNCONFIRMED, UnderWay, Witnesses};
+    pub use crate::witnesses::{Asker, Asking, Fate, UNCONFIRMED, Witnesses};
 
     /// The map, as a node pushes it.
     pub mod map {

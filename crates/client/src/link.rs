@@ -6,7 +6,7 @@ use crate::map::Lane;
 use crate::once::Ticket;
 use crate::reply::Parser;
 use crate::shared_stream::SharedStream;
-use crate::witnesses::{Asking, Fate, UNCONFIRMED, UnderWay, Witnesses};
+use crate::witnesses::{Asking, Fate, UNCONFIRMED};
 use crate::{Command, Options, Reply, connect};
 use bytes::BytesMut;
 use std::collections::VecDeque;
@@ -37,7 +37,6 @@ pub struct Link {
     queued: AtomicU64,
     /// How many of those jobs have left the queue.
     taken: Arc<AtomicU64>,
-    witnesses: Arc<Witnesses>,
     /// If a caller has it to itself.
     own_stream: Option<SharedStream>,
 }
@@ -77,7 +76,6 @@ pub struct Answer {
     outcome: oneshot::Receiver<Outcome>,
     /// The connection, if the request has it to itself.
     pub spare: Option<Box<(SocketAddr, Link)>>,
-    _under_way: UnderWay,
     is_queued: bool,
     number: u64,
     taken: Arc<AtomicU64>,
@@ -178,13 +176,11 @@ impl Link {
         };
         let own_stream = lane.is_none().then(|| pipeline.stream.clone());
         let (queued, taken) = (AtomicU64::new(0), pipeline.taken.clone());
-        let witnesses = dialer.home.witnesses.clone();
         tokio::spawn(run(pipeline, addr, dialer, jobs));
         Link {
             queue,
             queued,
             taken,
-            witnesses,
             own_stream,
         }
     }
@@ -195,12 +191,9 @@ impl Link {
 
     pub fn send(&self, frames: Frames) -> Answer {
         let (answer, outcome) = oneshot::channel();
-        let is_read = frames.are_reads && frames.wait.is_zero();
-        let _under_way = self.witnesses.load.note_request(is_read);
         let is_queued = self.queue.send(Job { frames, answer }).is_ok();
         Answer {
             spare: None,
-            _under_way,
             outcome,
             is_queued,
             number: self.queued.fetch_add(1, Relaxed),
@@ -357,7 +350,6 @@ impl Pipeline {
                 break;
             }
         }
-        dialer.home.witnesses.note_send();
         self.push(batch, dialer);
     }
 

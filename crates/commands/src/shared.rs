@@ -65,7 +65,8 @@ pub struct Shared {
     pub trades: crate::trades::Trades,
     pub announcements: crate::announcing::Announcements,
     pub walks: Walks,
-    pub consents: crate::families::witnesses::Consents,
+    /// How many requests this process has let their senders have confirmed.
+    pub witnessed: u64,
     pub snapshots: crate::snapshots::Snapshots,
     pub jobs: Jobs,
     pub pubsub: Lendable<PubSub>,
@@ -157,9 +158,9 @@ impl Shared {
         }
     }
 
-    /// Whether another sender may have its reads witnessed (rule: witnesses-vouch).
-    pub fn may_consent(&mut self, now: Time) -> bool {
-        self.feature_level >= Some(FeatureLevel::SHORT_PATHS) && self.consents.has_room(now)
+    /// Whether senders may have their reads witnessed (rule: witnesses-vouch).
+    pub fn may_consent(&self) -> bool {
+        self.feature_level >= Some(FeatureLevel::SHORT_PATHS)
     }
 
     /// The version of the last map that was searched for failovers, unless that showed a later one than this.

@@ -95,7 +95,6 @@ pub struct Answered {
     pub misses: u64,
     pub input_bytes: u64,
     pub output_bytes: u64,
-    pub consents: u32,
     pub witnessed: u64,
 }
 

@@ -7,8 +7,8 @@
 //! | each witness, beside those | a [`Slip`] in a datagram, at its client address | the same with its clock, unless it has sealed the log |
 //! | the master, if one is late | `CLIENT CONFIRM log at`, as in [`Consent`] | `OK` if those replies hold |
 //!
-//! A datagram is seven numbers of eight bytes, and their SipHash-2-4 of 128 bits. Its answer is no longer, and one that
-//! is not signed gets none.
+//! A slip is seven numbers of eight bytes, and their SipHash-2-4 of 128 bits. Its answer is no longer, and one that
+//! is not signed gets none. From feature level 12 on, a datagram may have several, each of which stands alone.
 
 use crate::{Addr, COPIES, LogId, Time};
 use minicbor::{Decode, Encode};
@@ -16,10 +16,14 @@ use siphasher::sip128::SipHasher24;
 use std::fmt;
 
 const SIGNED_BYTES: usize = 56;
-pub const DATAGRAM_BYTES: usize = SIGNED_BYTES + 16;
-pub type Datagram = [u8; DATAGRAM_BYTES];
+pub const SLIP_BYTES: usize = SIGNED_BYTES + 16;
+pub type Signed = [u8; SLIP_BYTES];
+/// In one datagram, which then fits the smallest packet of IPv6.
+pub const SLIPS_MAX: usize = 16;
+/// What both sides ask for as their sockets' buffers. The kernel may grant less.
+pub const SOCKET_BYTES: usize = 2 << 20;
 
-/// The first number of a datagram, so that neither kind can pass for the other.
+/// The first number of a slip, so that neither kind can pass for the other.
 const QUESTION: u64 = u64::from_le_bytes(*b"SBwit1?\0");
 const ANSWER: u64 = u64::from_le_bytes(*b"SBwit1!\0");
 
@@ -67,7 +71,7 @@ pub enum Ruling {
     /// It has no witnesses just now, as during a change of head.
     #[n(2)]
     Later,
-    /// The sender is to leave it alone for a while.
+    /// The sender is to leave it alone for a while, as the feature level is too low.
     #[n(3)]
     Rest,
 }
@@ -106,17 +110,32 @@ impl Key {
         }
     }
 
-    /// The same secret answers a datagram, if `vouches` holds for its log and its incarnation.
+    /// The same secret answers a question, if `vouches` holds for its log and its incarnation.
     pub fn answer(
         self,
         datagram: &[u8],
         now: Time,
         vouches: impl FnOnce(LogId, LogId) -> bool,
-    ) -> Option<Datagram> {
+    ) -> Option<Signed> {
         let mut slip = Slip::unchecked(datagram).filter(|it| it.reading.is_none())?;
         let key = self.pass(slip.incarnation, slip.pass).key;
         slip.reading = Some(now);
         (key.has_signed(datagram) && vouches(slip.log, slip.incarnation)).then(|| slip.signed(key))
+    }
+
+    /// The same for all questions of a datagram. The result is empty if none gets an answer.
+    pub fn answer_all(
+        self,
+        datagram: &[u8],
+        clock: impl Fn() -> Time,
+        vouches: impl Fn(LogId, LogId) -> bool,
+    ) -> Vec<Signed> {
+        match datagram.as_chunks::<SLIP_BYTES>() {
+            (questions, []) => (questions.iter())
+                .filter_map(|it| self.answer(it, clock(), &vouches))
+                .collect(),
+            _ => Vec::new(),
+        }
     }
 
     pub fn has_signed(self, datagram: &[u8]) -> bool {
@@ -139,7 +158,7 @@ impl fmt::Debug for Key {
 }
 
 impl Slip {
-    pub fn signed(self, key: Key) -> Datagram {
+    pub fn signed(self, key: Key) -> Signed {
         let (kind, reading) = self.reading.map_or((QUESTION, 0), |it| (ANSWER, it.0));
         let (log, incarnation) = (self.log.0, self.incarnation.0);
         let numbers = [
@@ -151,7 +170,7 @@ impl Slip {
             incarnation,
             reading,
         ];
-        let mut datagram = [0; DATAGRAM_BYTES];
+        let mut datagram = [0; SLIP_BYTES];
         let (signed, tag) = datagram.split_at_mut(SIGNED_BYTES);
         signed.copy_from_slice(numbers.map(u64::to_le_bytes).as_flattened());
         tag.copy_from_slice(&key.hash(signed));
@@ -160,7 +179,7 @@ impl Slip {
 
     /// It is not to be believed until its key [has signed](Key::has_signed) it.
     pub fn unchecked(datagram: &[u8]) -> Option<Slip> {
-        let (numbers, _) = <&Datagram>::try_from(datagram).ok()?.as_chunks();
+        let (numbers, _) = <&Signed>::try_from(datagram).ok()?.as_chunks();
         let [kind, pass, connection, round, log, incarnation, reading] =
             numbers.first_chunk()?.map(u64::from_le_bytes);
         matches!(kind, QUESTION | ANSWER).then_some(Slip {
@@ -202,7 +221,15 @@ mod tests {
         assert_eq!(answer(&[&question[..], &[0]].concat()), None);
         assert_eq!(secret.answer(&question, now, |_, _| false), None);
         assert_eq!(Key([2; 16]).answer(&question, now, |_, _| true), None);
-        for at in 0..DATAGRAM_BYTES {
+        let [sealed, forged] = [(3, pass), (1, other)].map(|(log, it)| {
+            let log = LogId(log);
+            Slip { log, ..slip }.signed(it.key)
+        });
+        let answer_all = |it: &[u8]| secret.answer_all(it, || now, |log, _| log == slip.log);
+        let datagram = [sealed, question, forged, genuine, question].concat();
+        assert_eq!(answer_all(&datagram), [genuine; 2]);
+        assert!(answer_all(&datagram[..datagram.len() - 1]).is_empty());
+        for at in 0..SLIP_BYTES {
             let mut changed = question;
             changed[at] ^= 1;
             assert_eq!((answer(&changed), answer(&question[..at])), (None, None));

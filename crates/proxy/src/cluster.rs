@@ -45,6 +45,8 @@ pub struct Cluster {
     pub order: Rc<Order>,
     pub waiters: Waiters,
     pub kernel: Rc<dyn Kernel>,
+    /// Each read that is under way has a clone, unless it is deep in a pipeline.
+    pub reads: Rc<()>,
     generation: Cell<i64>,
     /// Those that a node has accepted, so there are as few as the cluster has users.
     logins: RefCell<Vec<Login>>,
@@ -244,6 +246,7 @@ impl Cluster {
             order: Rc::new(Order::of(common.list.clone())),
             waiters: Waiters::default(),
             gates: Gates::default(),
+            reads: Rc::default(),
             generation: Cell::new(0),
             logins: RefCell::default(),
             map: RefCell::new(map.clone()),
@@ -328,6 +331,7 @@ impl Cluster {
         if self.thread == 0 && !Arc::ptr_eq(&map, &self.map()) {
             self.common.maps.send_replace(map.clone());
         }
+        self.home.witnesses.note_level(map.level.into());
         let old = self.map.replace(map.clone());
         if old.digest == map.digest {
             return;
@@ -490,6 +494,7 @@ impl Cluster {
             resp3: caller.resp3,
             is_read_only: caller.is_read_only,
             is_deep: caller.is_deep,
+            reads: Rc::downgrade(&self.reads),
             maps: self.maps.subscribe(),
             last_loss: self.last_loss.clone(),
             silence_max: SILENCE_MAX.min(self.timeout),

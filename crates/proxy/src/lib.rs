@@ -231,7 +231,7 @@ impl Proxy {
 
     /// Whether this thread awaits the reply to a read that is not part of a deep pipeline.
     pub fn awaits_read(&self) -> bool {
-        self.cluster.home.witnesses.load.has_reads()
+        Rc::strong_count(&self.cluster.reads) > 1
     }
 
     pub fn stats(&self) -> Stats {

@@ -9,14 +9,14 @@ use crate::clients::{Clients, Latch};
 use crate::cluster::Lane;
 use crate::machine::{self, Link as _, LinkClock, Outcome};
 use crate::map::{Map, Node};
-use scatterback_client::routing::{Asking, Home, Stream, UnderWay, Witnesses, dial, is_denial};
+use scatterback_client::routing::{Asking, Home, Stream, dial, is_denial};
 use scatterback_client::{Command, Error, Login, Tls};
 use scatterback_resp::frames::Scanner;
 use scatterback_spec::BLOCKED_NOTICE;
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::io;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -48,6 +48,8 @@ pub struct Dial {
     pub is_read_only: bool,
     /// As in [`Caller`](crate::cluster::Caller).
     pub is_deep: bool,
+    /// As in [`Cluster`](crate::cluster::Cluster).
+    pub reads: Weak<()>,
     pub maps: watch::Receiver<Arc<Map>>,
     /// The version of the last map that a node had left.
     pub last_loss: Rc<Cell<i64>>,
@@ -66,7 +68,7 @@ pub struct Dial {
 struct Shared {
     unsent: RefCell<Vec<u8>>,
     unsent_commands: Cell<usize>,
-    witnesses: Arc<Witnesses>,
+    reads: Weak<()>,
     /// It carries reads, and none of deep pipelines. It then has an asker from when it is connected.
     may_ask: bool,
     asking: RefCell<Option<Box<Asking<Vec<u8>>>>>,
@@ -97,7 +99,7 @@ struct Shared {
 }
 
 struct Owed {
-    _under_way: UnderWay,
+    _read: Option<Rc<()>>,
     replies: usize,
     then: Box<dyn FnOnce(Outcome)>,
 }
@@ -106,7 +108,7 @@ impl Link {
     pub fn open(dial: Dial) -> Link {
         let link = Link(Rc::new(Shared {
             clients: Some(dial.clients.clone()),
-            witnesses: dial.home.witnesses.clone(),
+            reads: dial.reads.clone(),
             may_ask: dial.lane == Some(Lane::Reads) && !dial.is_deep,
             clock: Rc::new(dial.clock.clone()),
             last_loss: match dial.take_unasked {
@@ -234,7 +236,7 @@ impl machine::Link for Link {
         let replies = encode(&request, &mut unsent);
         self.0.unsent_commands.update(|it| it + replies);
         owed.push_back(Owed {
-            _under_way: self.0.witnesses.load.note_request(self.0.may_ask),
+            _read: self.0.reads.upgrade().filter(|_| self.0.may_ask),
             replies,
             then: Box::new(|outcome| then(request, outcome)),
         });

@@ -8,7 +8,7 @@ use mio::net::UdpSocket;
 use mio::{Interest, Registry, Token};
 use scatterback_protocol::Addr;
 use scatterback_protocol::machine::Machine;
-use scatterback_protocol::witness::{DATAGRAM_BYTES, Key};
+use scatterback_protocol::witness::{Key, SLIP_BYTES, SLIPS_MAX, SOCKET_BYTES};
 use std::io;
 
 /// So many are read at a time, so that a flood cannot hold up everything else.
@@ -29,6 +29,7 @@ impl WitnessBox {
         token: Token,
     ) -> io::Result<WitnessBox> {
         let mut socket = UdpSocket::bind(listen)?;
+        _ = socket2::SockRef::from(&socket).set_recv_buffer_size(SOCKET_BYTES);
         registry.register(&mut socket, token, Interest::READABLE)?;
         Ok(WitnessBox {
             socket,
@@ -41,14 +42,15 @@ impl WitnessBox {
     /// Whatever is not a signed question is dropped without a word.
     pub fn answer(&mut self, machine: &impl Machine, registry: &Registry) {
         // One byte more shows that a datagram is too long.
-        let mut buffer = [0; DATAGRAM_BYTES + 1];
+        let mut buffer = [0; SLIPS_MAX * SLIP_BYTES + 1];
         for _ in 0..AT_ONCE_MAX {
             let Ok((length, source)) = self.socket.recv_from(&mut buffer) else {
                 return;
             };
             let vouches = |log, incarnation| machine.vouches(log, incarnation);
-            if let Some(answer) = self.secret.answer(&buffer[..length], clock::now(), vouches) {
-                self.outlet.send((&self.socket).into(), &answer, source);
+            let answers = (self.secret).answer_all(&buffer[..length], clock::now, vouches);
+            if !answers.is_empty() {
+                (self.outlet).send((&self.socket).into(), answers.as_flattened(), source);
             }
         }
         // The next poll then reports the rest.

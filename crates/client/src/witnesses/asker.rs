@@ -8,15 +8,15 @@ use super::pace::{Pace, Setback, Step};
 use crate::Command;
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::message::decode;
-use scatterback_protocol::witness::{Consent, Datagram, Names, Pass, Ruling, Slip, Witness};
+use scatterback_protocol::witness::{Consent, Names, Pass, Ruling, Signed, Slip, Witness};
 use scatterback_protocol::{Addr, Average, COPIES, LogId, Time};
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-/// A longer batch shares the master's own round among enough reads.
-const COMMANDS_MAX: usize = 16;
-/// How much longer than usual the witnesses may take, before the master is asked too.
+/// The replies to a longer batch would pile up while they wait.
+const COMMANDS_MAX: usize = 1024;
+/// The witnesses may take this and a round trip longer than usual. Then the master is asked too, which takes two.
 const PATIENCE: Duration = Duration::from_millis(1);
 /// Witnesses that lag this far behind the master are of no use.
 const LAG_MAX: Duration = Duration::from_millis(10);
@@ -42,10 +42,12 @@ pub struct Asker<T> {
     /// Those that have not ended well, the oldest first.
     rounds: VecDeque<Round>,
     last_round: u64,
-    questions: Vec<(Addr, Datagram)>,
+    questions: Vec<(Addr, Signed)>,
     /// Each with the number of its first command, and its size.
     held: VecDeque<(u64, usize, T)>,
     held_bytes: usize,
+    /// Too many were held. Their reads come again, and would do the same.
+    has_overflowed: bool,
 }
 
 /// Whether a reply holds.
@@ -69,6 +71,7 @@ struct Round {
     number: u64,
     /// A *trial* has none, so nothing waits for it.
     commands: Range<u64>,
+    began: Time,
     log: LogId,
     passes: [Pass; COPIES],
     readings: [Option<Time>; COPIES],
@@ -104,6 +107,7 @@ impl<T> Asker<T> {
             questions: Vec::new(),
             held: VecDeque::new(),
             held_bytes: 0,
+            has_overflowed: false,
         }
     }
 
@@ -121,6 +125,9 @@ impl<T> Asker<T> {
         if self.due() <= now {
             self.give_up_waiting(now, wire);
         }
+        if std::mem::take(&mut self.has_overflowed) {
+            self.pace.set_back(now, Setback::Refused);
+        }
         let is_free = |it: &Round| it.stage == Stage::Open && !it.commands.is_empty();
         if is_wanted && (1..=COMMANDS_MAX).contains(&commands) && self.rounds.iter().all(is_free) {
             match self.pace.next(now) {
@@ -132,8 +139,8 @@ impl<T> Asker<T> {
         self.sent += commands as u64;
     }
 
-    /// The datagrams that are to be sent.
-    pub fn take_questions(&mut self) -> impl Iterator<Item = (Addr, Datagram)> {
+    /// The questions that are to be sent.
+    pub fn take_questions(&mut self) -> impl Iterator<Item = (Addr, Signed)> {
         self.questions.drain(..)
     }
 
@@ -142,16 +149,16 @@ impl<T> Asker<T> {
         let lag = self.lag.or_zero().min(LAG_MAX);
         let due = |round: &Round| match (round.stage, round.consent) {
             (Stage::OutOfStep, _) => Time(0),
-            (Stage::Open, Some((_, at))) if round.commands.is_empty() => at + LAG_MAX,
-            (Stage::Open, Some((_, at))) => at + PATIENCE + lag * 2,
+            (Stage::Open, Some((_, at))) => {
+                let late_at = at + (at - round.began).min(LAG_MAX);
+                match round.commands.is_empty() {
+                    true => late_at + LAG_MAX,
+                    false => late_at + PATIENCE + lag * 2,
+                }
+            }
             _ => Time::NEVER,
         };
         self.rounds.iter().map(due).min().unwrap_or(Time::NEVER)
-    }
-
-    /// Whether any datagram could be of use.
-    pub fn awaits_witnesses(&self) -> bool {
-        (self.rounds.iter()).any(|it| it.stage != Stage::Void && it.readings.contains(&None))
     }
 
     /// Whether the connection's next reply is for [`Self::hear_master`].
@@ -176,30 +183,26 @@ impl<T> Asker<T> {
         }
     }
 
-    /// Takes any datagram at all.
-    pub fn hear_witness(&mut self, now: Time, datagram: &[u8]) {
-        let Some(slip) = Slip::unchecked(datagram).filter(|it| it.connection == self.connection)
+    /// Takes any bytes at all. An answer also does for the earlier rounds, whose reads had begun before its question.
+    pub fn hear_witness(&mut self, now: Time, answer: &[u8]) {
+        let Some(slip) = Slip::unchecked(answer).filter(|it| it.connection == self.connection)
         else {
             return;
         };
-        let is_asked = |it: &Round| it.number == slip.round || Mutant::EarlierQuestionDoes.is_on();
-        let Some(place) = self
-            .rounds
-            .iter()
-            .rposition(|it| is_asked(it) && it.log == slip.log)
-        else {
-            return;
-        };
-        let round = &mut self.rounds[place];
-        for (pass, reading) in round.passes.iter().zip(&mut round.readings) {
-            if pass.incarnation == slip.incarnation
-                && reading.is_none()
-                && pass.key.has_signed(datagram)
-            {
-                *reading = slip.reading;
+        let is_asked = |it: &Round| it.number <= slip.round || Mutant::EarlierQuestionDoes.is_on();
+        let mut signer = None;
+        for place in (0..self.rounds.partition_point(is_asked)).rev() {
+            let round = &mut self.rounds[place];
+            for (pass, reading) in round.passes.iter().zip(&mut round.readings) {
+                if (round.log, pass.incarnation) == (slip.log, slip.incarnation)
+                    && reading.is_none()
+                    && (signer == Some(pass.key) || pass.key.has_signed(answer))
+                {
+                    (*reading, signer) = (slip.reading, Some(pass.key));
+                }
             }
+            self.judge(now, place);
         }
-        self.judge(now, place);
     }
 
     /// So many replies have come, which answer the caller's next request. Unless this returns true, they must be
@@ -215,6 +218,7 @@ impl<T> Asker<T> {
         self.held_bytes += bytes;
         if self.held_bytes - bytes > HELD_BYTES_MAX {
             self.void(|it| it.consent.is_some());
+            self.has_overflowed = true;
         }
     }
 
@@ -292,6 +296,7 @@ impl<T> Asker<T> {
         self.rounds.push_back(Round {
             number,
             commands: self.sent..self.sent + commands,
+            began: now,
             log,
             passes,
             readings: [None; COPIES],
@@ -309,6 +314,7 @@ impl<T> Asker<T> {
 
     fn hear_ruling(&mut self, now: Time, number: Option<u64>, reply: Option<&[u8]>) {
         let place = self.rounds.iter().position(|it| Some(it.number) == number);
+        let names = self.names;
         let setback = match reply.map(decode) {
             Some(Ok(Ruling::Consent(consent))) => {
                 if let Some(place) = place {
@@ -318,12 +324,13 @@ impl<T> Asker<T> {
                 return;
             }
             Some(Ok(Ruling::Others(names))) => {
-                if self.names.replace(names) != Some(names) {
-                    self.passes = [None; COPIES];
-                }
+                self.names = Some(names);
                 Setback::Unready
             }
-            Some(Ok(Ruling::Later)) => Setback::Unready,
+            Some(Ok(Ruling::Later)) => {
+                self.names = None;
+                Setback::Unready
+            }
             Some(Ok(Ruling::Rest)) | None => Setback::Refused,
             // It may have been a consent.
             Some(Err(_)) => {
@@ -333,7 +340,13 @@ impl<T> Asker<T> {
             }
         };
         place.and_then(|it| self.rounds.remove(it));
-        self.pace.set_back(now, setback);
+        if self.names != names {
+            self.passes = [None; COPIES];
+        }
+        // All rounds that are under way get the same news of a head, which counts once.
+        if self.names != names || number.is_none() || setback == Setback::Refused {
+            self.pace.set_back(now, setback);
+        }
     }
 
     /// Ends the round if the master has consented, and all three have answered with the clocks that it expected.

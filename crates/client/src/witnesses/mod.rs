@@ -3,26 +3,29 @@
 //! | file | concept |
 //! |---|---|
 //! | `asker` | one connection's rounds, and which replies may be believed |
-//! | `pace` | when asking pays |
-//! | `socket` | an asker with its UDP socket and its timer |
+//! | `pace` | whether the witnesses answer well enough to be asked |
+//! | `asking`, `timer` | an asker on tokio |
+//! | `post`, `departures` | sending the questions of all connections together |
 //!
 //! This file has what all connections of a process share.
 
 mod asker;
+mod asking;
+mod departures;
 mod pace;
-mod socket;
+mod post;
 #[cfg(test)]
 mod tests;
+mod timer;
 
 pub use asker::{Asker, Fate, UNCONFIRMED};
-pub use pace::{Load, UnderWay};
-pub use socket::Asking;
+pub use asking::Asking;
 
 use crate::connect::{Stream, ask};
 use crate::{Command, Reply};
 use scatterback_protocol::message::decode;
 use scatterback_protocol::witness::{Pass, Witness};
-use scatterback_protocol::{Addr, LogId, Time};
+use scatterback_protocol::{Addr, FeatureLevel, LogId, Time};
 use std::collections::HashMap;
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -35,13 +38,11 @@ const PASS_TIMEOUT: Duration = Duration::from_secs(1);
 /// Addresses come and go, so all passes are forgotten when there are more than this.
 const PASSES_MAX: usize = 16_384;
 
-/// The passes and sockets of a client or a proxy, and how busy it is.
+/// The passes and the socket of a client, or of one thread of a proxy.
 #[derive(Debug, Default)]
 pub struct Witnesses {
-    /// All connections tell it of their requests.
-    pub load: Load,
     passes: Mutex<HashMap<Addr, Entry>>,
-    sockets: socket::Sockets,
+    post: post::Post,
     connections: AtomicU64,
 }
 
@@ -53,9 +54,9 @@ struct Entry {
 }
 
 impl Witnesses {
-    /// See [`Load::note_send`].
-    pub fn note_send(&self) {
-        self.load.note_send(scatterback_uptime::now());
+    /// A node has shown that the cluster has reached this level.
+    pub fn note_level(&self, level: u64) {
+        (self.post.may_pack).fetch_or(level >= FeatureLevel::RELEASE_0_7.0.into(), Relaxed);
     }
 
     /// If it has none, it may call `fetch`, which is to have [`Self::fetch`] run.

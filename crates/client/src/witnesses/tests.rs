@@ -1,9 +1,9 @@
 //! The simulator has the asker's safety under faults. These are its corners, and its pace.
 
-use super::pace::{Load, Pace, Setback, Step};
+use super::pace::{Pace, Setback, Step};
 use super::*;
 use scatterback_protocol::message::encode;
-use scatterback_protocol::witness::{Consent, Datagram, Key, Names, Ruling, Slip};
+use scatterback_protocol::witness::{Consent, Key, Names, Ruling, Signed, Slip};
 
 const MS: Duration = Duration::from_millis(1);
 const SECRET: Key = Key([7; 16]);
@@ -54,7 +54,7 @@ impl Rig {
     }
 
     /// Returns its own commands, and its questions.
-    fn send(&mut self, commands: usize) -> (String, Vec<Datagram>) {
+    fn send(&mut self, commands: usize) -> (String, Vec<Signed>) {
         let (mut wire, pass_for) = (Vec::new(), |it: Witness| {
             Some(SECRET.pass(it.incarnation, 1))
         });
@@ -75,7 +75,7 @@ impl Rig {
         self.asker.hear_master(self.now, Some(&encode(&ruling)));
     }
 
-    fn answer(&mut self, questions: &[Datagram], reading: u64) {
+    fn answer(&mut self, questions: &[Signed], reading: u64) {
         for question in questions {
             let answer = SECRET.answer(question, Time(reading), |_, _| true);
             self.asker.hear_witness(self.now, &answer.unwrap());
@@ -88,7 +88,7 @@ impl Rig {
     }
 
     /// A read is sent, and is answered at once.
-    fn read(&mut self, reply: u8) -> Vec<Datagram> {
+    fn read(&mut self, reply: u8) -> Vec<Signed> {
         let (_, questions) = self.send(1);
         self.rule(consent(reply.into()));
         self.hold(reply, 1);
@@ -265,35 +265,4 @@ fn a_limit_on_datagrams_delays_few_reads_and_a_rare_loss_or_a_past_outage_does_n
     assert!(asked > 590_000, "{asked}");
     let (asked, late) = paced(|now| !(10..20).contains(&(now.0 / 1_000_000_000)));
     assert!(asked > 450_000 && late <= 4, "{asked}, {late}");
-}
-
-#[test]
-fn the_load_is_high_while_requests_come_several_at_a_time_and_does_not_flap() {
-    let load = Load::default();
-    let run = |sizes: &[u32]| {
-        let send = |&size: &u32| {
-            (0..size).for_each(|_| drop(load.note_request(true)));
-            load.note_send(Time(0));
-            load.is_high()
-        };
-        Vec::from_iter(sizes.iter().cycle().take(1000).map(send))
-    };
-    let one_deep_pipeline = [&[1; 19][..], &[1000]].concat();
-    assert!(!run(&one_deep_pipeline).contains(&true) && !run(&[1, 3]).contains(&true));
-    assert!(run(&[8, 0, 0])[100] && !run(&[1, 3]).contains(&false));
-    assert!(!run(&[1])[100]);
-}
-
-#[test]
-fn the_load_is_high_while_several_reads_are_under_way_only_if_asking_takes_much_of_the_time() {
-    for (others, gap_us, is_high) in [(3, 50, true), (3, 200, false), (0, 30, false)] {
-        let load = Load::default();
-        let _others = Vec::from_iter((0..others).map(|_| load.note_request(true)));
-        for now in (0..1000).map(|it| Time(it * gap_us * 1000)) {
-            let _read = load.note_request(true);
-            load.note_send(now);
-            load.note_cost(Duration::from_micros(20));
-        }
-        assert_eq!(load.is_high(), is_high, "{others} others, {gap_us} µs");
-    }
 }

@@ -173,10 +173,7 @@ fn keyspace(request: &mut Request) -> Lines {
 }
 
 fn scatterback(request: &mut Request) -> Lines {
-    let witnessed = (
-        "reads_witnessed",
-        request.shared.consents.requests.to_string(),
-    );
+    let witnessed = ("reads_witnessed", request.shared.witnessed.to_string());
     let at_side_ports = (
         "requests_at_port_threads",
         request.shared.census.side_requests.to_string(),

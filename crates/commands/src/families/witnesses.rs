@@ -12,10 +12,6 @@ use scatterback_protocol::witness::{Consent, Names, Ruling, Witness};
 use scatterback_protocol::{COPIES, LogId, NodeId, Slot, Time};
 use std::time::Duration;
 
-/// Each consent costs six datagrams. A master that is asked for more than this has so many reads in each turn that
-/// its own rounds are cheaper (journal/witnesses.md).
-const CONSENTS_MAX: u32 = 6_400;
-const PERIOD: Duration = Duration::from_millis(100);
 /// A pause goes unseen if it is under a 64th of the time since the master last heard its jurors' clocks.
 pub const UNHEARD_MAX: Duration = Duration::from_millis(64);
 
@@ -26,13 +22,6 @@ pub struct Juror {
     pub incarnation: LogId,
     /// As in [`Consent::clocks`].
     pub clock: (u64, u64),
-}
-
-#[derive(Default)]
-pub struct Consents {
-    /// How many requests this process has let their senders have confirmed.
-    pub requests: u64,
-    period: (Time, u32),
 }
 
 /// What `CLIENT WITNESS` names ahead of some reads.
@@ -76,21 +65,6 @@ impl Plea {
     }
 }
 
-impl Consents {
-    /// So many consents were given, for so many requests.
-    pub fn add(&mut self, consents: u32, requests: u64) {
-        self.period.1 += consents;
-        self.requests += requests;
-    }
-
-    pub(crate) fn has_room(&mut self, now: Time) -> bool {
-        if now >= self.period.0 + PERIOD {
-            self.period = (now, 0);
-        }
-        self.period.1 < CONSENTS_MAX
-    }
-}
-
 /// A connection's id is its number, so it gets no other's.
 pub fn pass(request: &mut Request) -> Outcome {
     let incarnation = request.host.myself().ok_or(NO_MAP)?.log;
@@ -103,12 +77,12 @@ pub fn pass(request: &mut Request) -> Outcome {
 pub fn rule(request: &mut Request, count: &[u8], log: &[u8], named: [&[u8]; COPIES]) -> Outcome {
     let plea = Plea::parse(count, log, named)?;
     let (host, now) = (&mut *request.host, request.clock.now);
-    let ruling = match request.shared.may_consent(now) {
+    let ruling = match request.shared.may_consent() {
         true => ruling(host, plea, now).unwrap_or(Ruling::Later),
         false => Ruling::Rest,
     };
     if let Ruling::Consent(_) = ruling {
-        request.shared.consents.add(1, plea.count.into());
+        request.shared.witnessed += u64::from(plea.count);
         request.session.freshness.leave_to_witnesses(plea.count);
         if host.confirmed_at() + UNHEARD_MAX < now {
             host.ask_confirmation(host.next_ticket());

@@ -63,7 +63,7 @@ impl Lending {
         }
         for answered in self.uncounted.drain(..) {
             shared.stats.add_answered(&answered);
-            shared.consents.add(answered.consents, answered.witnessed);
+            shared.witnessed += answered.witnessed;
             for run in &answered.runs {
                 shared.census.requests += u64::from(run.requests);
                 shared.census.side_requests += u64::from(run.requests);
@@ -72,7 +72,7 @@ impl Lending {
             (answered.slots.iter()).for_each(|&(slot, count)| host.count_requests(slot, count));
         }
         self.clock = Some(clock).filter(|_| !shared.announcements.are_left());
-        self.may_consent = shared.may_consent(clock.now);
+        self.may_consent = shared.may_consent();
     }
 }
 

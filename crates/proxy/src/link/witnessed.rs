@@ -23,7 +23,6 @@ impl Dial {
 impl Shared {
     /// Begins the bytes to be sent with what must go ahead of so many commands.
     pub(super) fn prepare(&self, dial: &Dial, commands: usize, sending: &mut Vec<u8>) {
-        self.witnesses.note_send();
         if let Some(asking) = &mut *self.asking.borrow_mut() {
             let own = sending.len();
             asking.prepare((commands, true), |node| dial.fetch_pass(node), sending);

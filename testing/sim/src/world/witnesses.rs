@@ -11,7 +11,7 @@ use crate::dice::Dice;
 use scatterback_client::routing::{Asker, Fate, UNCONFIRMED};
 use scatterback_protocol::Time;
 use scatterback_protocol::message::{decode, encode};
-use scatterback_protocol::witness::{Datagram, Key, Ruling, Witness};
+use scatterback_protocol::witness::{Key, Ruling, Signed, Witness};
 use scatterback_resp::frames::{self, Scanner};
 
 /// Only batches of these are left to witnesses.
@@ -31,8 +31,8 @@ pub struct Canvass {
 }
 
 pub(crate) enum WitnessEvent {
-    Question(Id, Datagram),
-    Answer(Datagram),
+    Question(Id, Signed),
+    Answer(Signed),
     Due,
 }
 
@@ -42,7 +42,7 @@ pub(super) struct Canvasser {
     canvass: Canvass,
     asker: Asker<Vec<u8>>,
     received: Vec<u8>,
-    last_answers: Vec<Datagram>,
+    last_answers: Vec<Signed>,
     wakes_at: Time,
     /// Nothing more can be sent.
     pub is_shut: bool,
