@@ -5,6 +5,7 @@ use crate::blocking::{self, Attempt};
 use crate::claims::Remover;
 use crate::departed::Wanted;
 use crate::failovers;
+use crate::families::witnesses::ends_within_leeway;
 use crate::families::{auth, channels, transactions};
 use crate::gate;
 use crate::handlers::Run;
@@ -234,7 +235,7 @@ impl<'a> Request<'a> {
     ) -> Outcome<T> {
         let final_above = slot.map_or(Ok(None), |slot| self.admit(slot))?;
         if (self.tally.command).is_some_and(|it| self.session.freshness.expects_read(it)) {
-            self.confirm(slot)?;
+            self.confirm_unless_witnessed(slot, false)?;
         }
         let mut call = self.call(slot, final_above);
         let (slot_if_any, slot, first_micros) = (slot, slot.unwrap_or_default(), call.keys.micros);
@@ -276,10 +277,13 @@ impl<'a> Request<'a> {
         {
             return Err(Stop::Unfinished);
         }
+        let rests_on_time = (has_used_time || micros.is_some())
+            && !Mutant::LeewayIgnoresShownTime.is_on()
+            || ends_within_leeway(&effects, self.clock.wall_ms);
         let result = match result {
             Ok(result) => result,
             Err(stop @ Stop::Error(_)) if effects.awaited.is_empty() => {
-                return self.confirm(slot_if_any).and(Err(stop));
+                return (self.confirm_unless_witnessed(slot_if_any, rests_on_time)).and(Err(stop));
             }
             Err(stop) if effects.awaited.is_empty() => return Err(self.unless_blocked(stop)),
             Err(stop) => return Err(self.fetch(slot, &effects.awaited).err().unwrap_or(stop)),
@@ -313,7 +317,7 @@ impl<'a> Request<'a> {
             self.session.freshness.note_write();
         } else if needs_no_append {
             (self.session.freshness).note_read(self.tally.command, effects.work);
-            self.confirm(slot_if_any)?;
+            self.confirm_unless_witnessed(slot_if_any, rests_on_time)?;
         } else if has_used_time
             && (effects.first_expiry_ms.is_some()
                 || effects.expired > 0
@@ -482,6 +486,19 @@ impl<'a> Request<'a> {
         unconfirmed.map_or(Ok(()), |slot| Err(Stop::Held(slot, Cause::Unconfirmed)))
     }
 
+    /// The same, unless its sender has it confirmed. That shows no short pause (rule: witnesses-vouch).
+    #[inline]
+    pub(crate) fn confirm_unless_witnessed(
+        &mut self,
+        slot: Option<Slot>,
+        rests_on_time: bool,
+    ) -> Outcome {
+        match self.session.freshness.is_witnessed() && !rests_on_time {
+            true => Ok(()),
+            false => self.confirm(slot),
+        }
+    }
+
     /// A read has met an unsaved write, and its reply would have to wait. Replaces that reply, if
     /// it can, by the one that the read would have got just before that write.
     #[cold]
@@ -493,8 +510,14 @@ impl<'a> Request<'a> {
         let mut call = self.call(slot, final_above);
         call.keys.is_of_saved = true;
         let outcome = call.run(command, args);
+        let has_used_time = call.keys.has_used_time();
         let effects = call.data.keys.into_effects();
         self.tally.work += effects.work;
+        let rests_on_time = has_used_time || ends_within_leeway(&effects, self.clock.wall_ms);
+        let outcome = match rests_on_time && self.session.freshness.is_witnessed() {
+            true => outcome.and_then(|()| self.confirm(slot)),
+            false => outcome,
+        };
         // It writes if it finds a key expired, and that may be shown only once it is saved.
         if outcome.is_ok() && effects.writes.is_empty() && !self.reply.overflowed() {
             Mark::ReadFromSaved.hit();

@@ -229,6 +229,10 @@ listed_enum! {
         AnyProcessVouches,
         /// A master confirms earlier replies although its clock has since been corrected (rule: witnesses-vouch).
         ConfirmIgnoresCorrection,
+        /// A master leaves a read to witnesses although its key is about to expire (rule: witnesses-vouch).
+        LeewayIgnoresDeadlines,
+        /// A master leaves a read to witnesses although it shows the time (rule: witnesses-vouch).
+        LeewayIgnoresShownTime,
         /// A side port takes the answer to a question that it asked before a read had come (rule: side-ports-only-read).
         SidePortUsesOldAnswers,
         /// Two witnesses confirm a side port's reads (rule: side-ports-only-read).

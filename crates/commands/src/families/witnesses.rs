@@ -5,6 +5,7 @@ use crate::arguments::{Args, integer};
 use crate::host::Host;
 use crate::outcome::{Cause, NO_MAP, Outcome, SYNTAX, Stop, refused};
 use crate::request::Request;
+use crate::view::Effects;
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::message::encode;
 use scatterback_protocol::side::Permit;
@@ -14,6 +15,9 @@ use std::time::Duration;
 
 /// A pause goes unseen if it is under a 64th of the time since the master last heard its jurors' clocks.
 pub const UNHEARD_MAX: Duration = Duration::from_millis(64);
+/// A question may reach its witness this much sooner or later than the reads reach their master. The sender cannot tell
+/// that from a pause, so the master itself confirms each read that so short a pause could change.
+const LEEWAY: Duration = Duration::from_millis(20);
 
 /// A backup of the head, as its master knows it.
 #[derive(Clone, Copy)]
@@ -60,9 +64,21 @@ impl Plea {
         let is_right = self.names(permit.log, permit.witnesses.map(|it| it.incarnation));
         (permit.may_consent && is_right).then(|| Consent {
             at: permit.clock.now.0,
-            clocks: std::array::from_fn(|it| permit.expected(it, (now, now))),
+            clocks: std::array::from_fn(|it| with_leeway(permit.expected(it, (now, now)))),
         })
     }
+}
+
+fn with_leeway((least, most): (u64, u64)) -> (u64, u64) {
+    let leeway = LEEWAY.as_nanos() as u64;
+    (least.saturating_sub(leeway), most.saturating_add(leeway))
+}
+
+/// Whether a read at that time has shown something alive that a pause within the leeway could have ended.
+#[inline]
+pub fn ends_within_leeway(effects: &Effects, wall_ms: u64) -> bool {
+    (effects.first_expiry_ms).is_some_and(|it| it <= wall_ms + LEEWAY.as_millis() as u64)
+        && !Mutant::LeewayIgnoresDeadlines.is_on()
 }
 
 /// A connection's id is its number, so it gets no other's.
@@ -97,7 +113,7 @@ fn ruling(host: &dyn Host, plea: Plea, now: Time) -> Option<Ruling> {
     let mut jurors = host.witnesses().filter(|_| host.knows_time())?;
     jurors.sort_unstable_by_key(|it| it.incarnation);
     if plea.names(own, jurors.map(|it| it.incarnation)) {
-        let clocks = jurors.map(|it| it.clock);
+        let clocks = jurors.map(|it| with_leeway(it.clock));
         return Some(Ruling::Consent(Consent { at: now.0, clocks }));
     }
     let [a, b, c] = jurors.map(|it| {

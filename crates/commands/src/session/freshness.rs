@@ -58,10 +58,7 @@ impl Freshness {
     /// Whether the front request may be answered without appending. If not, it soon may.
     #[inline]
     pub fn confirm(&mut self, host: &mut dyn Host) -> bool {
-        self.witnessed > 0
-            || self.is_newest_behind_write
-            || self.confirm_beforehand(host)
-            || self.is_front_behind_write
+        self.is_newest_behind_write || self.confirm_beforehand(host) || self.is_front_behind_write
     }
 
     /// The sender of so many requests behind the front one has them confirmed.
@@ -69,7 +66,8 @@ impl Freshness {
         self.witnessed = 1 + u32::from(count);
     }
 
-    /// Whether the next request is among those.
+    /// Whether the front request is among those.
+    #[inline]
     pub fn is_witnessed(&self) -> bool {
         self.witnessed > 0
     }

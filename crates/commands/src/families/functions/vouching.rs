@@ -42,7 +42,7 @@ pub fn require_current(request: &mut Request) -> Outcome {
         map.feature_level >= FeatureLevel::SHORT_PATHS,
     );
     if served.is_some() {
-        return request.confirm(served);
+        return request.confirm_unless_witnessed(served, false);
     }
     let began = request.session.front.began.unwrap_or(request.clock.now);
     let vouching = &mut request.shared.functions.vouching;
