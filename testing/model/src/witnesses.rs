@@ -9,6 +9,8 @@
 //!
 //! A *change* is a move of the slot, a new library of functions, or a new file of users. Each is complete when the
 //! master has heard of it, or when an heir answers in its place. Time has one tick, at which the key expires.
+//! A *short* tick is within the leeway of the witnesses' clocks, so the key is about to expire until then.
+//! The answer to a later question is no other than a late answer to the read's own.
 
 use stateright::{Model, Property};
 
@@ -37,6 +39,8 @@ pub enum Hazard {
     Change,
     /// The master's clock misses the tick.
     Clock,
+    /// The same, and the tick is short.
+    ShortPause,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,6 +65,8 @@ pub enum Flaw {
     ClocksAreNotCompared,
     /// A confirmation afterwards succeeds although it has shown the master's clock to be wrong.
     ConfirmationIgnoresCorrection,
+    /// A read of a key that is about to expire is left to the witnesses.
+    LeewayIgnoresDeadlines,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
@@ -144,7 +150,10 @@ impl Reads {
             true => state.answers[0] | state.answers[1],
             false => state.answers[state.reads.max(1) as usize - 1],
         };
-        let in_step = |is_late| state.read.late_answers == if is_late { answers } else { 0 };
+        let in_step = |is_late| {
+            self.hazard == Hazard::ShortPause
+                || state.read.late_answers == if is_late { answers } else { 0 }
+        };
         answers.count_ones() + u32::from(self.has(Flaw::TwoAnswersDo)) >= 3
             && (state.read.consent.is_some_and(in_step) || self.has(Flaw::ClocksAreNotCompared))
     }
@@ -219,7 +228,7 @@ impl Model for Reads {
                 actions.extend([Open(0), Open(1), Open(2), RuleOut, Restart(1), FalseSeal(1)])
             }
             Hazard::Change => actions.extend([HearOfChange, CompleteChange]),
-            Hazard::Clock => actions.extend([
+            Hazard::Clock | Hazard::ShortPause => actions.extend([
                 Tick { is_hidden: false },
                 Tick { is_hidden: true },
                 HearJurors,
@@ -287,7 +296,10 @@ impl Model for Reads {
                     && state.read.reply.is_none()
                     && !state.has_heard_of_change =>
             {
-                next.read.reply = Some(!state.seems_time_up)
+                if self.hazard == Hazard::ShortPause && !self.has(Flaw::LeewayIgnoresDeadlines) {
+                    next.hear_jurors().then_some(())?;
+                }
+                next.read.reply = Some(!next.seems_time_up)
             }
             Action::Confirm if state.read.reply.is_some() => {
                 next.read.is_confirmed |= next.hear_jurors()

@@ -1,9 +1,13 @@
 //! The simulator has the asker's safety under faults. These are its corners, and its pace.
 
+use super::departures::Departures;
 use super::pace::{Pace, Setback, Step};
 use super::*;
 use scatterback_protocol::message::encode;
-use scatterback_protocol::witness::{Consent, Key, Names, Ruling, Signed, Slip};
+use scatterback_protocol::witness::{
+    Consent, Key, Names, Ruling, SLIP_BYTES, SLIPS_MAX, Signed, Slip,
+};
+use std::collections::VecDeque;
 
 const MS: Duration = Duration::from_millis(1);
 const SECRET: Key = Key([7; 16]);
@@ -101,17 +105,52 @@ impl Rig {
 }
 
 #[test]
-fn replies_leave_in_their_order_when_their_own_rounds_have_ended() {
+fn replies_leave_in_their_order_when_their_own_questions_or_later_ones_are_answered() {
     let mut rig = Rig::new();
-    let (first, second) = (rig.read(1), rig.read(2));
-    assert_eq!(rig.send(100).0, "");
-    rig.hold(3, 1);
-    rig.answer(&second, READING);
-    rig.answer(&[first[0], first[1], first[1]], READING);
+    let [first, second, third] = [1, 2, 3].map(|it| rig.read(it));
+    assert_eq!(rig.send(2000).0, "");
+    rig.hold(4, 1);
+    rig.answer(&[first[0], first[1], first[1], third[1]], READING);
     assert_eq!(rig.released(), []);
-    rig.answer(&first, READING);
-    assert_eq!(rig.released(), [1, 2, 3].map(|it| (it, Fate::Holds)));
-    assert!(rig.asker.lets_pass(99) && rig.asker.due() == Time::NEVER);
+    rig.answer(&second[2..], READING);
+    assert_eq!(rig.released(), [(1, Fate::Holds)]);
+    rig.answer(&[first, second].concat(), READING);
+    assert_eq!(rig.released(), [(2, Fate::Holds)]);
+    rig.answer(&third, READING);
+    assert_eq!(rig.released(), [3, 4].map(|it| (it, Fate::Holds)));
+    assert!(rig.asker.lets_pass(1999) && rig.asker.due() == Time::NEVER);
+}
+
+#[test]
+fn a_later_answer_says_nothing_of_another_logs_replies() {
+    let mut rig = Rig::new();
+    rig.read(1);
+    rig.send(1);
+    rig.rule(names(2));
+    rig.hold(2, 1);
+    let questions = rig.read(3);
+    rig.answer(&questions, READING);
+    assert_eq!(rig.released(), []);
+}
+
+#[test]
+fn a_change_of_head_begins_no_rest_however_many_rounds_meet_it() {
+    let mut rig = Rig::new();
+    (0..500).for_each(|_| drop(rig.send(1)));
+    for round in 0..500 {
+        rig.rule(if round < 250 { Ruling::Later } else { names(2) });
+        assert!(rig.asker.lets_pass(1));
+    }
+    assert_eq!(rig.send(1).0, "WITNESS 1 2 11 12 13");
+}
+
+#[test]
+fn witnesses_have_a_round_trip_longer_on_a_long_link() {
+    let mut rig = Rig::new();
+    rig.send(1);
+    rig.now = rig.now + MS * 7;
+    rig.rule(consent(1));
+    assert_eq!(rig.asker.due(), rig.now + MS * 8);
 }
 
 #[test]
@@ -220,7 +259,7 @@ fn replies_are_void_behind_a_ruling_that_is_not_understood_and_when_they_pile_up
 
     let mut rig = Rig::new();
     rig.read(1);
-    rig.send(100);
+    rig.send(2000);
     rig.hold(2, 2 << 20);
     assert_eq!(rig.released(), []);
     rig.hold(3, 1);
@@ -228,6 +267,7 @@ fn replies_are_void_behind_a_ruling_that_is_not_understood_and_when_they_pile_up
         rig.released(),
         [(1, Fate::Void), (2, Fate::Holds), (3, Fate::Holds)]
     );
+    assert_eq!(rig.send(1).0, "", "the repeat would fare the same");
 }
 
 /// A batch is sent every 100 µs for a minute. Returns how many were left to witnesses, and how many of those were late.
@@ -265,4 +305,64 @@ fn a_limit_on_datagrams_delays_few_reads_and_a_rare_loss_or_a_past_outage_does_n
     assert!(asked > 590_000, "{asked}");
     let (asked, late) = paced(|now| !(10..20).contains(&(now.0 / 1_000_000_000)));
     assert!(asked > 450_000 && late <= 4, "{asked}, {late}");
+}
+
+/// Reads go to 24 masters in turn, one in each `gap`, over a link of 8 ms. Returns the datagrams for each 100 reads,
+/// and the longest that a question has waited.
+fn departed(gap: Duration, slips_max: usize) -> (u32, Duration) {
+    const READS: u32 = 20_000;
+    let (mut departures, mut away) = (Departures::default(), VecDeque::<(Time, Slip)>::new());
+    let (mut datagrams, mut longest, mut unsent) = (0, Duration::ZERO, HashMap::new());
+    for round in 0..READS {
+        let (now, connection) = (Time(0) + gap * round, u64::from(round % 24));
+        while let Some((at, slip)) = away.pop_front_if(|it| it.0 <= now) {
+            departures.note_answer(at, slip);
+        }
+        for witness in (1..=3).map(|it| (connection + it) % 24) {
+            let slip = Slip {
+                pass: 1,
+                connection,
+                round: round.into(),
+                log: LogId(connection),
+                incarnation: LogId(witness),
+                reading: None,
+            };
+            departures.add(([10, 0, 0, witness as u8], 1).into(), slip.signed(SECRET));
+            unsent.entry((connection, witness)).or_insert((now, 0)).1 = slip.round;
+        }
+        if departures.due() <= now {
+            departures.depart(now, slips_max, |to, datagram| {
+                assert!(datagram.len() <= slips_max * SLIP_BYTES);
+                datagrams += u32::from(round >= READS / 2);
+                for slip in datagram.chunks(SLIP_BYTES).flat_map(Slip::unchecked) {
+                    let witness = slip.incarnation.0;
+                    let (since, last) = unsent.remove(&(slip.connection, witness)).unwrap();
+                    assert_eq!(
+                        (to, slip.round),
+                        (([10, 0, 0, witness as u8], 1).into(), last)
+                    );
+                    longest = longest.max(now - since);
+                    away.push_back((now + MS * 8, slip));
+                }
+            });
+            assert!(unsent.is_empty());
+        }
+    }
+    (datagrams * 200 / READS, longest)
+}
+
+#[test]
+fn the_more_reads_there_are_the_fewer_datagrams_each_takes() {
+    assert_eq!(departed(MS * 2, SLIPS_MAX), (300, Duration::ZERO));
+    for (gap, slips_max, most) in [
+        (MS / 10, SLIPS_MAX, 120),
+        (MS / 100, SLIPS_MAX, 12),
+        (MS / 100, 1, 36),
+    ] {
+        let (datagrams, longest) = departed(gap, slips_max);
+        assert!(
+            datagrams <= most && longest <= MS * 2,
+            "{datagrams}, {longest:?}"
+        );
+    }
 }

@@ -3,7 +3,12 @@ use stateright::{Checker, HasDiscoveries, Model};
 
 #[test]
 fn no_witnessed_read_is_stale() {
-    for hazard in [Hazard::Jurors, Hazard::Change, Hazard::Clock] {
+    for hazard in [
+        Hazard::Jurors,
+        Hazard::Change,
+        Hazard::Clock,
+        Hazard::ShortPause,
+    ] {
         let search = (Reads { hazard, flaw: None }.checker().spawn_dfs()).join();
         println!("{hazard:?}: {} states", search.unique_state_count());
         search.assert_properties();
@@ -33,6 +38,7 @@ fn each_flaw_of_the_witnesses_shows() {
         (ChangeIgnoresTheDead, Hazard::Change, FRESH),
         (ClocksAreNotCompared, Hazard::Clock, EXPIRED),
         (ConfirmationIgnoresCorrection, Hazard::Clock, EXPIRED),
+        (LeewayIgnoresDeadlines, Hazard::ShortPause, EXPIRED),
     ];
     let of_jurors = of_jurors.map(|it| (it, Hazard::Jurors, FRESH));
     for (flaw, hazard, broken) in of_jurors.into_iter().chain(others) {

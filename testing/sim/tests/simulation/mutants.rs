@@ -546,8 +546,10 @@ fn script_for_witnesses(mutant: Mutant) -> Option<fn(&mut World)> {
         ConsentLasts => witnesses::questions_are_lost,
         WitnessesOfNewestHead => witnesses::end_is_the_older_of_two_heads,
         WitnessesOfOldestHead => witnesses::end_is_the_newer_of_two_heads,
-        WitnessClocksIgnored => witnesses::key_expires_in_a_hidden_pause,
-        ConfirmIgnoresCorrection => witnesses::clock_is_corrected_before_a_witness_answers,
+        WitnessClocksIgnored => witnesses::key_expires_in_a_longer_hidden_pause,
+        LeewayIgnoresDeadlines => witnesses::key_expires_in_a_hidden_pause,
+        LeewayIgnoresShownTime => witnesses::lifetime_is_read_after_a_short_pause,
+        ConfirmIgnoresCorrection => witnesses::clock_is_corrected_after_a_longer_pause,
         _ => return None,
     })
 }

@@ -122,6 +122,25 @@ fn a_witnessed_read_needs_neither_the_serving_thread_nor_a_round_of_its_master()
 }
 
 #[test]
+fn a_witnessed_read_shows_no_key_that_has_expired_in_a_short_hidden_pause() {
+    play_with(setup, |world| {
+        let subject @ Subject { master, .. } = settled_subject(world);
+        let reader = Reader {
+            listener: world.listen_with_witnesses(master, Canvass::default()),
+            key: world.workload.keys[subject.key].name.clone(),
+        };
+        (0..12).for_each(|_| reader.warm_up(world, "GET @"));
+        reader.ask(world, "SET @:brief 1 PX 40");
+        let ends = world.now + MS * 40;
+        world.run_for(MS * 26);
+        (0..3).for_each(|_| reader.warm_up(world, "GET @"));
+        world.hide_pause(master, ends + MS * 3 - world.now);
+        let reply = reader.read_without_serving_thread(world, master, "GET @:brief");
+        assert!(!matches!(reply, Some(Reply::Bulk(_))), "{reply:?}");
+    });
+}
+
+#[test]
 fn reads_do_not_wait_long_for_a_dead_witness_and_come_back_to_the_side_port() {
     play_with(setup, |world| {
         let subject = settled_subject(world);

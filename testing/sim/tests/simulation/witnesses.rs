@@ -313,27 +313,47 @@ pub fn end_is_the_newer_of_two_heads(world: &mut World) {
 fn a_master_that_has_hidden_a_pause_shows_no_expired_key_to_a_witnessed_read() {
     play_with(roomy, key_expires_in_a_hidden_pause);
     play_with(roomy, clock_is_corrected_before_a_witness_answers);
+    play_with(roomy, key_expires_in_a_longer_hidden_pause);
+    play_with(roomy, clock_is_corrected_after_a_longer_pause);
 }
+
+/// A key's lifetime, and a pause, in milliseconds. The witnesses' clocks show only the second pause.
+const SHORT: (u32, u32) = (35, 20);
+const LONGER: (u32, u32) = (50, 35);
 
 pub fn key_expires_in_a_hidden_pause(world: &mut World) {
-    read_after_expiry(world, |_, _| ());
+    read_after_expiry(world, SHORT, |_, _| ());
 }
 
-pub fn clock_is_corrected_before_a_witness_answers(world: &mut World) {
-    read_after_expiry(world, |world, subject| {
-        world.freeze(subject.backups[0], MS * 10);
-        world.run_for(MS / 5);
-        world.begin_at(subject.master, world.workload.read(subject.key));
-    });
+pub fn key_expires_in_a_longer_hidden_pause(world: &mut World) {
+    read_after_expiry(world, LONGER, |_, _| ());
+}
+
+fn clock_is_corrected_before_a_witness_answers(world: &mut World) {
+    read_after_expiry(world, SHORT, correct_clock);
+}
+
+pub fn clock_is_corrected_after_a_longer_pause(world: &mut World) {
+    read_after_expiry(world, LONGER, correct_clock);
+}
+
+fn correct_clock(world: &mut World, subject: Subject) {
+    world.freeze(subject.backups[0], MS * 10);
+    world.run_for(MS / 5);
+    world.begin_at(subject.master, world.workload.read(subject.key));
 }
 
 /// The pause is too short for a verdict, and the read comes before any other news.
-fn read_after_expiry(world: &mut World, meanwhile: fn(&mut World, Subject)) {
+fn read_after_expiry(
+    world: &mut World,
+    (life, pause): (u32, u32),
+    meanwhile: fn(&mut World, Subject),
+) {
     let subject @ Subject { master, .. } = settled_subject(world);
     let mut reader = Reader::new(world, subject, Canvass::default());
-    reader.turn_to(world, "SET @ 1 PX 35", "GET @");
-    world.obstruct(Fate::Held, MS * 20 + MS / 5, move |it| it.to == master);
-    world.hide_pause(master, MS * 20);
+    reader.turn_to(world, &format!("SET @ 1 PX {life}"), "GET @");
+    world.obstruct(Fate::Held, MS * pause + MS / 5, move |it| it.to == master);
+    world.hide_pause(master, MS * pause);
     let number = reader.send(world);
     meanwhile(world, subject);
     if let Some(Reply::Bulk(_)) = reader.reply(world, number) {
@@ -342,6 +362,32 @@ fn read_after_expiry(world: &mut World, meanwhile: fn(&mut World, Subject)) {
     world.run_for(MS * 100);
     let number = reader.send(world);
     assert_eq!(reader.reply(world, number), Some(Reply::Nil));
+}
+
+#[test]
+fn a_master_that_has_hidden_a_short_pause_shows_no_lifetime_too_long() {
+    play_with(roomy, lifetime_is_read_after_a_short_pause);
+}
+
+pub fn lifetime_is_read_after_a_short_pause(world: &mut World) {
+    let subject @ Subject { master, .. } = settled_subject(world);
+    let mut reader = Reader::new(world, subject, Canvass::default());
+    reader.turn_to(world, "SET @ 1 PX 500", "GET @");
+    reader.command = reader.command.replace("GET", "PTTL");
+    world.obstruct(Fate::Held, MS * 15 + MS / 5, move |it| it.to == master);
+    world.hide_pause(master, MS * 15);
+    let number = reader.send(world);
+    // Over 35 ms have passed.
+    match reader.reply(world, number) {
+        Some(Reply::Integer(470..)) => {
+            Promise::RightAnswers.fail("a witnessed read showed too long a lifetime")
+        }
+        reply => assert!(
+            matches!(reply, Some(Reply::Integer(450..)))
+                || reply.as_ref().is_some_and(Reply::is_refusal),
+            "{reply:?}"
+        ),
+    }
 }
 
 #[test]
