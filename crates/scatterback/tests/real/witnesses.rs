@@ -284,19 +284,23 @@ fn bad_requests_get_errors_and_unsigned_datagrams_get_nothing() {
 }
 
 #[test]
-fn a_deep_pipeline_is_left_to_the_master() {
+fn witnesses_vouch_for_a_long_pipeline() {
     let secured = Secured::new(plain());
     secured.set(KEY, "old");
     let [_, Reader::Proxied(mut line, _proxy)] = Reader::both(&secured) else {
         unreachable!()
     };
-    for _ in 0..100 {
-        assert_eq!(
-            line.ask(&["GET key"; 100].join(";")),
-            ["old"; 100].join(" ")
-        );
-    }
-    assert!(Direct::new(&secured).count("reads_witnessed") < 500);
+    let observer = Direct::new(&secured);
+    eventually("many pipelines have been left to witnesses", || {
+        for _ in 0..20 {
+            assert_eq!(
+                line.ask(&["GET key"; 100].join(";")),
+                ["old"; 100].join(" ")
+            );
+        }
+        let count = observer.count("reads_witnessed");
+        (count > 20_000).then_some(()).ok_or(count)
+    });
 }
 
 #[test]
