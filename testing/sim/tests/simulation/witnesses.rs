@@ -330,15 +330,20 @@ pub fn key_expires_in_a_longer_hidden_pause(world: &mut World) {
 }
 
 fn clock_is_corrected_before_a_witness_answers(world: &mut World) {
-    read_after_expiry(world, SHORT, correct_clock);
+    read_after_expiry(world, SHORT, |world, subject| {
+        correct_clock(world, subject, MS * 10)
+    });
 }
 
 pub fn clock_is_corrected_after_a_longer_pause(world: &mut World) {
-    read_after_expiry(world, LONGER, correct_clock);
+    // A spare's answer would put the master in doubt again, and have it refuse for that reason.
+    read_after_expiry(world, LONGER, |world, subject| {
+        correct_clock(world, subject, MS)
+    });
 }
 
-fn correct_clock(world: &mut World, subject: Subject) {
-    world.freeze(subject.backups[0], MS * 10);
+fn correct_clock(world: &mut World, subject: Subject, delay: Duration) {
+    world.freeze(subject.backups[0], delay);
     world.run_for(MS / 5);
     world.begin_at(subject.master, world.workload.read(subject.key));
 }
