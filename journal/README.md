@@ -53,6 +53,7 @@ master's keys waited until its whole log had been replayed.
 - [under-stress.md](under-stress.md): overload, a shared disk, large values, and the pace of background copies
 - [moves-under-overload.md](moves-under-overload.md): putting off rebalancing while masters are overloaded, so that reads go on
 - [witnesses.md](witnesses.md): a safe read in one round trip, whose sender asks the head's backups beside it
+- [witnesses-under-load.md](witnesses-under-load.md): keeping that one round trip at a busy sender, and on an uneven link
 - [jury.md](jury.md): two spares for each head, a lease of 40 ms, and trying a disk before changing to it
 - [late-backups.md](late-backups.md): replacing a backup that is 5 ms late, against waiting for any three of four
 - [old-disks.md](old-disks.md): finding out disks that have gone back in time
