@@ -104,6 +104,8 @@ struct Pipeline {
     stream: SharedStream,
     /// The replies that it holds are those of the first jobs that are owed.
     asking: Option<Box<Asking<Reply>>>,
+    /// A job that has left the queue, and the departure of questions that it waits for.
+    next: Option<(Job, oneshot::Receiver<()>)>,
     unsent: BytesMut,
     /// TLS may hold bytes that have left `unsent`.
     is_sending: bool,
@@ -259,6 +261,9 @@ async fn run(
     for owed in pipeline.owed {
         let _ = owed.answer.send(Outcome::Lost(why.clone()));
     }
+    if let Some((job, _)) = pipeline.next {
+        let _ = job.answer.send(Outcome::NotSent(why.clone()));
+    }
     while let Some(job) = jobs.recv().await {
         let _ = job.answer.send(Outcome::NotSent(why.clone()));
     }
@@ -315,8 +320,14 @@ impl Pipeline {
                     silent_seconds = 0;
                     self.hand_out_replies()?;
                 }
-                job = jobs.recv(), if !is_dropped && self.unsent.len() < UNSENT_BYTES_MAX => match job {
-                    Some(job) => self.take_jobs(job, jobs, dialer),
+                _ = async { (&mut self.next.as_mut()?.1).await.ok() }, if self.next.is_some() => {
+                    self.next.take().into_iter().for_each(|it| self.take_jobs(it.0, jobs, dialer));
+                }
+                job = jobs.recv(), if !is_dropped && self.next.is_none() && self.unsent.len() < UNSENT_BYTES_MAX => match job {
+                    Some(job) => match self.asking.as_ref().and_then(|it| it.await_departure()) {
+                        Some(departure) => self.next = Some((job, departure)),
+                        None => self.take_jobs(job, jobs, dialer),
+                    },
                     None => is_dropped = true,
                 },
                 _ = seconds.tick(), if !self.owed.is_empty() => {

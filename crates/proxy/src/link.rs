@@ -373,6 +373,7 @@ impl Shared {
         let mut sending = Vec::new();
         loop {
             self.has_unsent.notified().await;
+            self.await_departure().await;
             std::mem::swap(&mut sending, &mut self.unsent.borrow_mut());
             self.prepare(dial, self.unsent_commands.take(), &mut sending);
             writer.write_all(&sending).await?;

@@ -128,8 +128,7 @@ impl<T> Asker<T> {
         if std::mem::take(&mut self.has_overflowed) {
             self.pace.set_back(now, Setback::Refused);
         }
-        let is_free = |it: &Round| it.stage == Stage::Open && !it.commands.is_empty();
-        if is_wanted && (1..=COMMANDS_MAX).contains(&commands) && self.rounds.iter().all(is_free) {
+        if is_wanted && (1..=COMMANDS_MAX).contains(&commands) && self.is_free() {
             match self.pace.next(now) {
                 Step::Rest => {}
                 Step::Trial => self.open(now, 0, pass_for, wire),
@@ -137,6 +136,12 @@ impl<T> Asker<T> {
             }
         }
         self.sent += commands as u64;
+    }
+
+    /// Whether the next reads will probably wait for witnesses, and it has nothing of its own to send.
+    pub fn is_asking(&self, now: Time) -> bool {
+        let has_passes = !self.passes.contains(&None);
+        has_passes && self.pace.is_asking(now) && self.is_free() && now < self.due()
     }
 
     /// The questions that are to be sent.
@@ -242,6 +247,10 @@ impl<T> Asker<T> {
     /// How many requests' replies are held.
     pub fn held(&self) -> usize {
         self.held.len()
+    }
+
+    fn is_free(&self) -> bool {
+        (self.rounds.iter()).all(|it| it.stage == Stage::Open && !it.commands.is_empty())
     }
 
     fn fate(&self, command: u64) -> Option<Fate> {

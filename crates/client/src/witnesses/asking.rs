@@ -7,6 +7,7 @@ use scatterback_protocol::Addr;
 use scatterback_uptime::now;
 use std::sync::Arc;
 use std::task::{Context, Poll};
+use tokio::sync::oneshot;
 
 /// The part of a connection for reads that asks its master's witnesses.
 pub struct Asking<T> {
@@ -30,6 +31,14 @@ impl<T> Asking<T> {
             account: None,
             timer: Timer::default(),
         }
+    }
+
+    /// Reads that would wait for the next departure of questions are sent when this ends. That makes them no slower,
+    /// and more of them share a packet.
+    pub fn await_departure(&self) -> Option<oneshot::Receiver<()>> {
+        let (now, account) = (now(), self.account.as_ref()?);
+        (now < self.shared.post.board.due() && self.asker.is_asking(now))
+            .then(|| account.await_departure())
     }
 
     /// See [`Asker::prepare`]. `fetch` is to have [`Witnesses::fetch`] run for that node.

@@ -9,9 +9,10 @@ use scatterback_protocol::{Addr, Average, Time};
 use std::cmp::Reverse;
 use std::time::Duration;
 
-/// So many may also follow each other at once, so that a few busy callers never wait.
 const DEPARTURES_PER_TRIP: u32 = 4;
-/// A longer one counts as this. No question then waits for over a quarter of it.
+/// So many may follow each other at once, so that a few busy callers never wait.
+const BURST: u32 = 4;
+/// A longer one counts as this.
 const TRIP_MAX: Duration = Duration::from_millis(16);
 
 #[derive(Default)]
@@ -21,6 +22,8 @@ pub struct Departures {
     trip: Average<16>,
     /// The question that is being timed, and when it left.
     timed: Option<(Slip, Time)>,
+    /// One of the last departure's.
+    last: Option<Slip>,
 }
 
 impl Departures {
@@ -28,18 +31,19 @@ impl Departures {
         (self.waiting).extend(Slip::unchecked(&question).map(|it| (to, it, question)));
     }
 
-    /// When [`Self::depart`] is to be called.
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
+    /// When the next may leave.
     pub fn due(&self) -> Time {
-        match self.waiting.is_empty() {
-            true => Time::NEVER,
-            false => self.due,
-        }
+        self.due
     }
 
     /// No datagram has more than `slips_max` questions.
     pub fn depart(&mut self, now: Time, slips_max: usize, mut send: impl FnMut(Addr, &[u8])) {
         let gap = self.trip.or_zero() / DEPARTURES_PER_TRIP;
-        let saved = (gap * (DEPARTURES_PER_TRIP - 1)).as_nanos() as u64;
+        let saved = (gap * (BURST - 1)).as_nanos() as u64;
         self.due = self.due.max(Time(now.0.saturating_sub(saved))) + gap;
 
         // The answer to a connection's last question does for its earlier ones.
@@ -49,7 +53,8 @@ impl Departures {
         (self.waiting).sort_unstable_by_key(|it| (subject(it), Reverse(it.1.round)));
         self.waiting.dedup_by_key(|it| subject(it));
         self.timed.take_if(|it| it.1 + TRIP_MAX * 4 <= now);
-        self.timed = (self.timed).or(self.waiting.first().map(|it| (it.1, now)));
+        self.last = self.waiting.first().map(|it| it.1);
+        self.timed = self.timed.or(self.last.map(|it| (it, now)));
 
         let mut datagram = Vec::with_capacity(slips_max.min(self.waiting.len()) * SLIP_BYTES);
         let by_witness = self.waiting.chunk_by(|a, b| a.0 == b.0);
@@ -62,9 +67,16 @@ impl Departures {
     }
 
     pub fn note_answer(&mut self, now: Time, answer: Slip) {
-        let reading = None;
-        if let Some((_, left_at)) = self.timed.take_if(|it| it.0 == Slip { reading, ..answer }) {
+        let question = Slip {
+            reading: None,
+            ..answer
+        };
+        if let Some((_, left_at)) = self.timed.take_if(|it| it.0 == question) {
             self.trip.add((now - left_at).min(TRIP_MAX));
+        }
+        // One slow answer would otherwise hold up a caller that waits for each of its reads.
+        if self.last == Some(question) {
+            self.due = self.due.min(now);
         }
     }
 }

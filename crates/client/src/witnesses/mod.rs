@@ -56,7 +56,7 @@ struct Entry {
 impl Witnesses {
     /// A node has shown that the cluster has reached this level.
     pub fn note_level(&self, level: u64) {
-        (self.post.may_pack).fetch_or(level >= FeatureLevel::RELEASE_0_7.0.into(), Relaxed);
+        (self.post.board.may_pack).fetch_or(level >= FeatureLevel::RELEASE_0_7.0.into(), Relaxed);
     }
 
     /// If it has none, it may call `fetch`, which is to have [`Self::fetch`] run.

@@ -56,6 +56,10 @@ impl Pace {
         }
     }
 
+    pub fn is_asking(&self, now: Time) -> bool {
+        self.trials_passed == TRIALS && now >= self.rests_until
+    }
+
     pub fn succeed(&mut self, now: Time) {
         self.debt = self.debt.saturating_sub(1);
         if self.trials_passed < TRIALS {

@@ -5,18 +5,18 @@
 use super::departures::Departures;
 use super::timer::Timer;
 use foldhash::HashMap;
-use scatterback_protocol::Addr;
 use scatterback_protocol::witness::{SLIP_BYTES, SLIPS_MAX, SOCKET_BYTES, Signed, Slip};
+use scatterback_protocol::{Addr, Time};
 use scatterback_uptime::now;
 use socket2::SockRef;
 use std::future::poll_fn;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
 use tokio::io::ReadBuf;
 use tokio::net::UdpSocket;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 
 /// A connection that is so many answers behind loses the next.
 const UNREAD_MAX: usize = 4096;
@@ -25,8 +25,15 @@ const UNREAD_MAX: usize = 4096;
 #[derive(Debug, Default)]
 pub struct Post {
     letters: Mutex<Option<mpsc::UnboundedSender<Letter>>>,
+    pub board: Arc<Board>,
+}
+
+#[derive(Debug, Default)]
+pub struct Board {
     /// Whether witnesses take several questions in a datagram.
-    pub may_pack: Arc<AtomicBool>,
+    pub may_pack: AtomicBool,
+    /// As in [`Departures::due`].
+    due: AtomicU64,
 }
 
 /// One connection's.
@@ -39,12 +46,15 @@ pub struct Account {
 enum Letter {
     Open(u64, mpsc::Sender<Signed>),
     Question(Addr, Signed),
+    /// The connection wants to be called just before the next departure.
+    Wait(oneshot::Sender<()>),
     Close(u64),
 }
 
 #[derive(Default)]
 struct Office {
-    may_pack: Arc<AtomicBool>,
+    board: Arc<Board>,
+    waiters: Vec<oneshot::Sender<()>>,
     accounts: HashMap<u64, mpsc::Sender<Signed>>,
     departures: Departures,
     timer: Timer,
@@ -69,11 +79,17 @@ impl Post {
     fn start(&self) -> mpsc::UnboundedSender<Letter> {
         let (sender, mut letters) = mpsc::unbounded_channel();
         let mut office = Office {
-            may_pack: self.may_pack.clone(),
+            board: self.board.clone(),
             ..Office::default()
         };
         tokio::spawn(poll_fn(move |context| office.poll(&mut letters, context)));
         sender
+    }
+}
+
+impl Board {
+    pub fn due(&self) -> Time {
+        Time(self.due.load(Relaxed))
     }
 }
 
@@ -85,6 +101,13 @@ impl Account {
 
     pub fn send(&self, to: Addr, question: Signed) {
         _ = self.letters.send(Letter::Question(to, question));
+    }
+
+    /// It ends when the next departure is due.
+    pub fn await_departure(&self) -> oneshot::Receiver<()> {
+        let (sender, receiver) = oneshot::channel();
+        _ = self.letters.send(Letter::Wait(sender));
+        receiver
     }
 
     /// Its signature has yet to be checked.
@@ -116,29 +139,46 @@ impl Office {
                 letters.try_recv().into_iter().for_each(|it| self.take(it));
             }
         }
-        if self.timer.poll(self.departures.due(), context).is_ready() {
-            self.send();
-        }
         self.receive(context);
+        self.depart_if_due(context);
+        (self.board.due).store(self.departures.due().0, Relaxed);
         Poll::Pending
+    }
+
+    fn depart_if_due(&mut self, context: &mut Context) {
+        let has_work = !self.departures.is_empty() || !self.waiters.is_empty();
+        if !has_work || self.timer.poll(self.departures.due(), context).is_pending() {
+            return;
+        }
+        if self.waiters.is_empty() {
+            return self.send(context);
+        }
+        // They run before this task does again.
+        self.waiters.drain(..).for_each(|it| _ = it.send(()));
+        context.waker().wake_by_ref();
     }
 
     fn take(&mut self, letter: Letter) {
         match letter {
             Letter::Open(connection, answers) => _ = self.accounts.insert(connection, answers),
             Letter::Question(to, question) => self.departures.add(to, question),
+            Letter::Wait(waiter) => self.waiters.push(waiter),
             Letter::Close(connection) => _ = self.accounts.remove(&connection),
         }
     }
 
-    fn send(&mut self) {
-        let slips_max = match self.may_pack.load(Relaxed) {
+    fn send(&mut self, context: &Context) {
+        let slips_max = match self.board.may_pack.load(Relaxed) {
             true => SLIPS_MAX,
             false => 1,
         };
         self.departures.depart(now(), slips_max, |to, datagram| {
             let socket = &mut self.sockets[usize::from(to.is_ipv6())];
-            *socket = socket.take().or_else(|| open_socket(to));
+            if socket.is_none() {
+                *socket = open_socket(to);
+                // The next turn waits for its answers.
+                socket.iter().for_each(|_| context.waker().wake_by_ref());
+            }
             if let Some(socket) = socket {
                 // Tokio would send nothing until its next poll has shown a new socket to be writable.
                 drop(SockRef::from(&*socket).send_to(datagram, &to.into()));

@@ -21,6 +21,15 @@ impl Dial {
 }
 
 impl Shared {
+    pub(super) async fn await_departure(&self) {
+        let asking = || self.asking.borrow().as_ref()?.await_departure();
+        if !self.unsent.borrow().is_empty()
+            && let Some(departure) = asking()
+        {
+            _ = departure.await;
+        }
+    }
+
     /// Begins the bytes to be sent with what must go ahead of so many commands.
     pub(super) fn prepare(&self, dial: &Dial, commands: usize, sending: &mut Vec<u8>) {
         if let Some(asking) = &mut *self.asking.borrow_mut() {
