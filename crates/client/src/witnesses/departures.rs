@@ -9,7 +9,7 @@ use scatterback_protocol::{Addr, Average, Time};
 use std::cmp::Reverse;
 use std::time::Duration;
 
-const DEPARTURES_PER_TRIP: u32 = 4;
+const DEPARTURES_PER_TRIP: u32 = 2;
 /// So many may follow each other at once, so that a few busy callers never wait.
 const BURST: u32 = 4;
 /// A longer one counts as this.
