@@ -11,19 +11,23 @@ use crate::host::Host;
 use scatterback_probes::Mutant;
 use scatterback_protocol::Time;
 use scatterback_spec::Command;
+use std::collections::VecDeque;
 
 /// A request that does this much work takes about as long as a confirmation.
 const COSTLY_WORK: usize = 128 << 10;
+/// Further arrivals share the ticket of the last.
+const BETWEEN_MAX: usize = 32;
 
 #[derive(Default)]
 pub struct Freshness {
-    /// The input that has the front request, and all that has come since.
+    /// The input that has the front request, what has come last, and what has come between. On a connection that many
+    /// callers share, each read thus waits only for the first question after its own arrival.
     front: Batch,
     newest: Batch,
-    /// Whether each of those had arrived before the last append.
-    is_front_behind_write: bool,
-    is_newest_behind_write: bool,
-    /// Since then, a command that could have written has done much work and only read.
+    between: VecDeque<Batch>,
+    /// Where the input ends that had arrived before the last append.
+    written_end: usize,
+    /// Since that append, a command that could have written has done much work and only read.
     had_costly_read: bool,
     /// So many requests, from the front one on, are confirmed by their sender (rule: witnesses-vouch).
     witnessed: u32,
@@ -43,22 +47,24 @@ impl Freshness {
     #[inline]
     pub fn note_input(&mut self, (front_end, end): (usize, usize), host: &dyn Host) {
         // A request whose ticket rose with each arrival behind it might never be confirmed.
-        if self.front.end < front_end && front_end <= self.newest.end {
-            self.advance();
-        }
         if self.newest.end < end {
+            if self.front.end < self.newest.end && self.between.len() < BETWEEN_MAX {
+                self.between.push_back(self.newest);
+            }
             let ticket = host.next_ticket();
-            (self.newest, self.is_newest_behind_write) = (Batch { end, ticket }, false);
+            self.newest = Batch { end, ticket };
         }
-        if self.front.end < front_end {
-            self.advance();
+        while self.front.end < front_end.min(self.newest.end) {
+            self.front = self.between.pop_front().unwrap_or(self.newest);
         }
     }
 
     /// Whether the front request may be answered without appending. If not, it soon may.
     #[inline]
     pub fn confirm(&mut self, host: &mut dyn Host) -> bool {
-        self.is_newest_behind_write || self.confirm_beforehand(host) || self.is_front_behind_write
+        self.newest.end <= self.written_end
+            || self.confirm_beforehand(host)
+            || self.front.end <= self.written_end
     }
 
     /// The sender of so many requests behind the front one has them confirmed.
@@ -90,6 +96,7 @@ impl Freshness {
         if self.newest.ticket <= confirmed_at {
             self.newest.ticket = Time(0);
             self.front = self.newest;
+            self.between.clear();
         } else {
             // A deep pipeline's next batch is confirmed while this one runs.
             host.ask_confirmation(self.newest.ticket);
@@ -105,6 +112,7 @@ impl Freshness {
         if !self.is_renewed || self.confirm_beforehand(host) {
             let ticket = host.next_ticket();
             (self.front.ticket, self.newest.ticket, self.is_renewed) = (ticket, ticket, true);
+            self.between.clear();
             host.ask_confirmation(ticket);
         }
     }
@@ -140,11 +148,7 @@ impl Freshness {
     /// The front request has appended, and the backups will be sent that after now.
     #[inline]
     pub fn note_write(&mut self) {
-        (self.is_front_behind_write, self.is_newest_behind_write) = (true, true);
+        self.written_end = self.newest.end;
         self.had_costly_read = false;
-    }
-
-    fn advance(&mut self) {
-        (self.front, self.is_front_behind_write) = (self.newest, self.is_newest_behind_write);
     }
 }
