@@ -1,7 +1,7 @@
 //! When the questions of all connections leave, and in which datagrams. Only speed depends on this
 //! ([why](../../../../journal/witnesses-under-load.md)).
 //!
-//! All that wait leave together, with one datagram for each witness, and only a few times in a round trip. So the
+//! All that wait leave together, with one datagram for each witness, and only twice in a round trip. So the
 //! more reads there are, the less each costs.
 
 use scatterback_protocol::witness::{SLIP_BYTES, Signed, Slip};
@@ -9,6 +9,7 @@ use scatterback_protocol::{Addr, Average, Time};
 use std::cmp::Reverse;
 use std::time::Duration;
 
+/// A read waits for a quarter of a round trip on average. With 4 that is an eighth, for half as many packets again.
 const DEPARTURES_PER_TRIP: u32 = 2;
 /// So many may follow each other at once, so that a few busy callers never wait.
 const BURST: u32 = 4;

@@ -353,16 +353,36 @@ fn departed(gap: Duration, slips_max: usize) -> (u32, Duration) {
 
 #[test]
 fn the_more_reads_there_are_the_fewer_datagrams_each_takes() {
-    assert_eq!(departed(MS * 2, SLIPS_MAX), (300, Duration::ZERO));
+    assert_eq!(departed(MS * 4, SLIPS_MAX), (300, Duration::ZERO));
     for (gap, slips_max, most) in [
-        (MS / 10, SLIPS_MAX, 120),
-        (MS / 100, SLIPS_MAX, 12),
-        (MS / 100, 1, 36),
+        (MS / 10, SLIPS_MAX, 60),
+        (MS / 100, SLIPS_MAX, 6),
+        (MS / 100, 1, 18),
     ] {
         let (datagrams, longest) = departed(gap, slips_max);
         assert!(
-            datagrams <= most && longest <= MS * 2,
+            datagrams <= most && longest <= MS * 4,
             "{datagrams}, {longest:?}"
         );
+    }
+}
+
+#[test]
+fn a_lone_caller_never_waits_for_a_departure_even_after_a_slow_answer() {
+    let (mut departures, mut now) = (Departures::default(), Time(0));
+    for round in 0..100 {
+        let slip = Slip {
+            pass: 1,
+            connection: 1,
+            round,
+            log: LogId(1),
+            incarnation: LogId(2),
+            reading: None,
+        };
+        departures.add(([10, 0, 0, 2], 1).into(), slip.signed(SECRET));
+        assert!(departures.due() <= now, "round {round}");
+        departures.depart(now, SLIPS_MAX, |_, _| ());
+        now = now + if round == 0 { MS * 10 } else { MS / 20 };
+        departures.note_answer(now, slip);
     }
 }

@@ -50,6 +50,31 @@ fn answer_and_wait(rig: &mut Rig, ms: u64) {
     rig.save();
 }
 
+#[test]
+fn each_read_on_a_shared_connection_waits_for_the_first_question_after_it_and_no_longer() {
+    // The later ones of a long line share the last one's question.
+    for (reads, own) in [(5, 5), (50, 33)] {
+        let rig = &mut Rig::new();
+        rig.host.confirmed_at = Some(rig.clock.now);
+        let arrivals = Vec::from_iter((0..reads).map(|_| {
+            rig.wait_ms(1);
+            rig.send(1, "EXISTS a");
+            rig.clock.now
+        }));
+        for (read, at) in (1..).zip(arrivals) {
+            assert_eq!(rig.read(1), "");
+            rig.host.confirmed_at = Some(at);
+            rig.wait_ms(1);
+            let answered = match read {
+                _ if read <= own => 1,
+                _ if read == reads => reads - own,
+                _ => 0,
+            };
+            assert_eq!(rig.read(1), vec![":0"; answered].join(" "), "read {read}");
+        }
+    }
+}
+
 /// The request has its confirmation, and the clock leaps before it runs.
 #[test]
 fn nothing_expires_until_the_jurors_have_confirmed_a_time_after_its_deadline() {
