@@ -24,16 +24,21 @@ pub struct Freshness {
     /// callers share, each read thus waits only for the first question after its own arrival.
     front: Batch,
     newest: Batch,
-    between: VecDeque<Batch>,
-    /// Where the input ends that had arrived before the last append.
-    written_end: usize,
-    /// Since that append, a command that could have written has done much work and only read.
+    between: Option<Box<Between>>,
+    /// Whether the front one and the newest had arrived before the last append.
+    is_front_behind_write: bool,
+    is_newest_behind_write: bool,
+    /// Since then, a command that could have written has done much work and only read.
     had_costly_read: bool,
     /// So many requests, from the front one on, are confirmed by their sender (rule: witnesses-vouch).
     witnessed: u32,
     /// Its input has got a new ticket for an expiry, and the connection has since waited for nothing else.
     is_renewed: bool,
 }
+
+/// The oldest first, each with whether it had arrived before the last append.
+#[derive(Default)]
+struct Between(VecDeque<(Batch, bool)>);
 
 #[derive(Clone, Copy, Default)]
 struct Batch {
@@ -48,23 +53,26 @@ impl Freshness {
     pub fn note_input(&mut self, (front_end, end): (usize, usize), host: &dyn Host) {
         // A request whose ticket rose with each arrival behind it might never be confirmed.
         if self.newest.end < end {
-            if self.front.end < self.newest.end && self.between.len() < BETWEEN_MAX {
-                self.between.push_back(self.newest);
+            if self.front.end < self.newest.end {
+                let Between(between) = &mut **self.between.get_or_insert_default();
+                if between.len() < BETWEEN_MAX {
+                    between.push_back((self.newest, self.is_newest_behind_write));
+                }
             }
             let ticket = host.next_ticket();
-            self.newest = Batch { end, ticket };
+            (self.newest, self.is_newest_behind_write) = (Batch { end, ticket }, false);
         }
         while self.front.end < front_end.min(self.newest.end) {
-            self.front = self.between.pop_front().unwrap_or(self.newest);
+            let next = self.between.as_mut().and_then(|it| it.0.pop_front());
+            (self.front, self.is_front_behind_write) =
+                next.unwrap_or((self.newest, self.is_newest_behind_write));
         }
     }
 
     /// Whether the front request may be answered without appending. If not, it soon may.
     #[inline]
     pub fn confirm(&mut self, host: &mut dyn Host) -> bool {
-        self.newest.end <= self.written_end
-            || self.confirm_beforehand(host)
-            || self.front.end <= self.written_end
+        self.is_newest_behind_write || self.confirm_beforehand(host) || self.is_front_behind_write
     }
 
     /// The sender of so many requests behind the front one has them confirmed.
@@ -96,7 +104,7 @@ impl Freshness {
         if self.newest.ticket <= confirmed_at {
             self.newest.ticket = Time(0);
             self.front = self.newest;
-            self.between.clear();
+            self.between = None;
         } else {
             // A deep pipeline's next batch is confirmed while this one runs.
             host.ask_confirmation(self.newest.ticket);
@@ -112,7 +120,7 @@ impl Freshness {
         if !self.is_renewed || self.confirm_beforehand(host) {
             let ticket = host.next_ticket();
             (self.front.ticket, self.newest.ticket, self.is_renewed) = (ticket, ticket, true);
-            self.between.clear();
+            self.between = None;
             host.ask_confirmation(ticket);
         }
     }
@@ -148,7 +156,7 @@ impl Freshness {
     /// The front request has appended, and the backups will be sent that after now.
     #[inline]
     pub fn note_write(&mut self) {
-        self.written_end = self.newest.end;
-        self.had_costly_read = false;
+        (self.is_front_behind_write, self.is_newest_behind_write) = (true, true);
+        (self.between, self.had_costly_read) = (None, false);
     }
 }
