@@ -16,18 +16,14 @@ use std::collections::VecDeque;
 /// A request that does this much work takes about as long as a confirmation.
 const COSTLY_WORK: usize = 128 << 10;
 /// Further arrivals share the ticket of the last.
-const BETWEEN_MAX: usize = 32;
+const LATER_MAX: usize = 32;
 
 #[derive(Default)]
 pub struct Freshness {
-    /// The input that has the front request, what has come last, and what has come between. On a connection that many
-    /// callers share, each read thus waits only for the first question after its own arrival.
+    /// The input that has the front request, and whether that had arrived before the last append.
     front: Batch,
-    newest: Batch,
-    between: Option<Box<Between>>,
-    /// Whether the front one and the newest had arrived before the last append.
     is_front_behind_write: bool,
-    is_newest_behind_write: bool,
+    later: Option<Box<Later>>,
     /// Since then, a command that could have written has done much work and only read.
     had_costly_read: bool,
     /// So many requests, from the front one on, are confirmed by their sender (rule: witnesses-vouch).
@@ -36,9 +32,10 @@ pub struct Freshness {
     is_renewed: bool,
 }
 
-/// The oldest first, each with whether it had arrived before the last append.
+/// The same for each arrival since. On a connection that many callers share, each read thus waits only for the first
+/// question after its own arrival.
 #[derive(Default)]
-struct Between(VecDeque<(Batch, bool)>);
+struct Later(VecDeque<(Batch, bool)>);
 
 #[derive(Clone, Copy, Default)]
 struct Batch {
@@ -51,28 +48,30 @@ impl Freshness {
     /// The front request is about to run. It ends at `front_end`, and all input so far at `end`.
     #[inline]
     pub fn note_input(&mut self, (front_end, end): (usize, usize), host: &dyn Host) {
-        // A request whose ticket rose with each arrival behind it might never be confirmed.
-        if self.newest.end < end {
-            if self.front.end < self.newest.end {
-                let Between(between) = &mut **self.between.get_or_insert_default();
-                if between.len() < BETWEEN_MAX {
-                    between.push_back((self.newest, self.is_newest_behind_write));
-                }
-            }
-            let ticket = host.next_ticket();
-            (self.newest, self.is_newest_behind_write) = (Batch { end, ticket }, false);
+        while self.front.end < front_end
+            && let Some(next) = self.later.as_mut().and_then(|it| it.0.pop_front())
+        {
+            (self.front, self.is_front_behind_write) = next;
         }
-        while self.front.end < front_end.min(self.newest.end) {
-            let next = self.between.as_mut().and_then(|it| it.0.pop_front());
-            (self.front, self.is_front_behind_write) =
-                next.unwrap_or((self.newest, self.is_newest_behind_write));
+        if end <= self.newest().0.end {
+            return;
+        }
+        let ticket = host.next_ticket();
+        let new = (Batch { end, ticket }, false);
+        // A request whose ticket rose with each arrival behind it might never be confirmed.
+        if self.front.end < front_end {
+            (self.front, self.is_front_behind_write) = new;
+        } else {
+            let Later(later) = &mut **self.later.get_or_insert_default();
+            later.truncate(LATER_MAX - 1);
+            later.push_back(new);
         }
     }
 
     /// Whether the front request may be answered without appending. If not, it soon may.
     #[inline]
     pub fn confirm(&mut self, host: &mut dyn Host) -> bool {
-        self.is_newest_behind_write || self.confirm_beforehand(host) || self.is_front_behind_write
+        self.newest().1 || self.confirm_beforehand(host) || self.is_front_behind_write
     }
 
     /// The sender of so many requests behind the front one has them confirmed.
@@ -97,17 +96,16 @@ impl Freshness {
     /// The same without relying on an answer to an append, which has yet to come.
     #[inline]
     pub fn confirm_beforehand(&mut self, host: &mut dyn Host) -> bool {
-        if self.newest.ticket == Time(0) {
+        let newest = self.newest().0.ticket;
+        if newest == Time(0) {
             return true;
         }
         let confirmed_at = host.confirmed_at();
-        if self.newest.ticket <= confirmed_at {
-            self.newest.ticket = Time(0);
-            self.front = self.newest;
-            self.between = None;
+        if newest <= confirmed_at {
+            self.give_all(Time(0));
         } else {
             // A deep pipeline's next batch is confirmed while this one runs.
-            host.ask_confirmation(self.newest.ticket);
+            host.ask_confirmation(newest);
         }
         self.front.ticket <= confirmed_at
     }
@@ -119,8 +117,8 @@ impl Freshness {
     pub fn renew(&mut self, host: &mut dyn Host) {
         if !self.is_renewed || self.confirm_beforehand(host) {
             let ticket = host.next_ticket();
-            (self.front.ticket, self.newest.ticket, self.is_renewed) = (ticket, ticket, true);
-            self.between = None;
+            self.give_all(ticket);
+            self.is_renewed = true;
             host.ask_confirmation(ticket);
         }
     }
@@ -156,7 +154,23 @@ impl Freshness {
     /// The front request has appended, and the backups will be sent that after now.
     #[inline]
     pub fn note_write(&mut self) {
-        (self.is_front_behind_write, self.is_newest_behind_write) = (true, true);
-        (self.between, self.had_costly_read) = (None, false);
+        (self.is_front_behind_write, self.had_costly_read) = (true, false);
+        if let Some(later) = &mut self.later {
+            let unmarked = later.0.iter_mut().rev().take_while(|it| !it.1);
+            unmarked.for_each(|it| it.1 = true);
+        }
+    }
+
+    #[inline]
+    fn newest(&self) -> (Batch, bool) {
+        let last = self.later.as_ref().and_then(|it| it.0.back().copied());
+        last.unwrap_or((self.front, self.is_front_behind_write))
+    }
+
+    /// All input so far becomes one batch with this ticket.
+    #[inline]
+    fn give_all(&mut self, ticket: Time) {
+        (self.front, self.is_front_behind_write) = self.newest();
+        (self.front.ticket, self.later) = (ticket, None);
     }
 }

@@ -53,7 +53,7 @@ fn answer_and_wait(rig: &mut Rig, ms: u64) {
 #[test]
 fn each_read_on_a_shared_connection_waits_for_the_first_question_after_it_and_no_longer() {
     // The later ones of a long line share the last one's question.
-    for (reads, own) in [(5, 5), (50, 33)] {
+    for (reads, own) in [(5, 5), (50, 32)] {
         let rig = &mut Rig::new();
         rig.host.confirmed_at = Some(rig.clock.now);
         let arrivals = Vec::from_iter((0..reads).map(|_| {
