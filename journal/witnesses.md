@@ -2,6 +2,7 @@
 
 **Summary.** The proxy and the Rust client ask the three backups of the master's head whether they have sealed its log, while the read is on its way. The master answers at once, and the sender keeps the reply back until all three have said no.
 A recovery does nothing new for that. The rule is [`witnesses-vouch`](../docs/rules.md#witnesses-vouch).
+Its rules for busy senders and masters are gone: see [witnesses-under-load.md](witnesses-under-load.md).
 
 ## The problem
 
