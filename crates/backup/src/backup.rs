@@ -634,7 +634,8 @@ impl Backup {
             return Time::NEVER;
         }
         let (space, stored) = (self.housekeeping.space(), self.scheduler.bytes_stored());
-        let failed = (self.copies).fail_for_lack_of_room(|it| space.room_for(it, stored));
+        let room = |order: &CopyOrder| space.room_for(order, stored);
+        let failed = self.copies.fail_for_lack_of_room(room, space.refusal());
         self.end_copies(failed, out);
         let is_refused = |log| refuses_copies(self.membership, &self.seals, log);
         for key in self.copies.cancel(is_refused) {

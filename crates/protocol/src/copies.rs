@@ -30,6 +30,20 @@ pub fn window_segments(map: &ClusterMap) -> usize {
     takeover_running_max(map) + 2
 }
 
+/// What repairs leave free on a disk that has so much of its largest log: the room to copy that log (rule: one-log-can-be-freed).
+pub fn room_beside_repairs(largest_log_bytes: u64) -> u64 {
+    largest_log_bytes + largest_log_bytes / 4
+}
+
+/// The room that one of so many `disks` needs for its part of a lost one's replicas, if that much is to be left afterwards.
+/// The lost node's log makes the others larger, and each then lies on fewer disks.
+pub fn room_for_a_loss(replica_bytes: u64, largest_log_bytes: u64, disks: u64) -> u64 {
+    if disks <= COPIES as u64 + 1 {
+        return 0;
+    }
+    replica_bytes / (disks - 1) + room_beside_repairs(largest_log_bytes / (disks - 2) * disks)
+}
+
 /// One incarnation of a backup. What it held in an earlier one has to be checked again (rule: replicas-are-rechecked).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct BackupId {

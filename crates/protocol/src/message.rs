@@ -723,6 +723,9 @@ pub enum CopyOutcome {
     /// The origin did not deliver the right bytes.
     #[n(3)]
     CannotFetch,
+    /// The disk is sound, but keeps its room for more urgent writes. It needs feature level 12.
+    #[n(4)]
+    NoRoom,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]

@@ -459,6 +459,12 @@ listed_enum! {
         ForgetFailedSync,
         /// Nobody replaces the lost replicas of a dead log (rule: replicas-are-rechecked).
         NoSourceRepair,
+        /// A backup that has no room for a copy is shunned like one that has failed (rule: one-log-can-be-freed).
+        NoRoomIsAFailure,
+        /// Third copies may take the room that the next dead log needs (rule: one-log-can-be-freed).
+        RepairsTakeTheReserve,
+        /// Clients leave no room for the replicas of a lost disk (rule: one-log-can-be-freed).
+        NoRoomForRepairs,
         /// The cleaner leaves replayed buffers alone until they have their copies (rule: copies-come-in-lots).
         ReplayedGarbageWaits,
         /// Each of a takeover's copies joins the log as soon as it is made (rule: copies-come-in-lots).

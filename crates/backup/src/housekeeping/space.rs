@@ -4,15 +4,17 @@
 //!
 //! | write | leaves free | because |
 //! |---|---|---|
-//! | a client's | 32 segments, and the *reserve* | A dead log is freed only once it has been copied (rule: one-log-can-be-freed). |
+//! | a client's | 32 segments, and the *reserve* | A lost disk is repaired, and a dead log is freed only once it has been copied (rule: one-log-can-be-freed). |
 //! | the repair of a third copy, beside a dead log | the same | It can wait until that log is freed. |
-//! | another repair, or the copy of a replay | 26 segments | It frees nothing until all like it are done. |
+//! | the same, beside none | 26 segments, and the room to copy one log | It never gives that room back. |
+//! | the repair of a second copy, or the copy of a replay | 26 segments | It frees nothing until all like it are done. |
 //! | a delete | 22 segments | It makes garbage. Heads that open after the copies have stopped share its room. |
 //! | the cleaner's | 16 segments | It frees that garbage. |
 //! | a head, or the end of a dead log | nothing | Without a head, a master has no lease and serves no reads. |
 
+use scatterback_probes::Mutant;
 use scatterback_protocol::map::ClusterMap;
-use scatterback_protocol::message::{CopyOrder, Purpose};
+use scatterback_protocol::message::{CopyOrder, CopyOutcome, Purpose};
 use scatterback_protocol::{COPIES, FeatureLevel, Time, copies};
 use std::time::Duration;
 
@@ -54,6 +56,8 @@ pub struct Space {
     segment_bytes: u64,
     /// What heirs may have under way for this disk when it is found nearly full. None if they do not take turns.
     window_bytes: Option<u64>,
+    /// In the cluster, with this one.
+    disks: u64,
     held: Held,
     room_bytes: Option<u64>,
     is_disk_low: bool,
@@ -69,6 +73,7 @@ impl Space {
         Space {
             segment_bytes: segment_bytes as u64,
             window_bytes: None,
+            disks: 0,
             held: Held::default(),
             room_bytes: None,
             is_disk_low: false,
@@ -82,10 +87,11 @@ impl Space {
         let segments = (COPIES * copies::window_segments(map)) as u64;
         self.window_bytes = (map.feature_level >= FeatureLevel::RELEASE_0_7)
             .then_some(segments * self.segment_bytes);
+        self.disks = map.up().count() as u64;
     }
 
-    /// The room to copy the largest log, or all of them if that is less. Dead logs are freed as the live ones grow by
-    /// their copies, but only once those are finished.
+    /// The room to copy the largest log, also after the loss of a disk, or to copy all of them if that is less. Dead logs are
+    /// freed as the live ones grow by their copies, but only once those are finished.
     fn reserve_bytes(&self) -> u64 {
         let Held {
             dead,
@@ -93,9 +99,12 @@ impl Space {
             largest_log,
         } = self.held;
         let for_all = live.saturating_sub(dead).max(dead);
-        let for_one = self
-            .window_bytes
-            .map(|it| it + largest_log / 100 * RESERVE_PERCENT);
+        let for_a_loss = match Mutant::NoRoomForRepairs.is_on() {
+            true => 0,
+            false => copies::room_for_a_loss(live, largest_log, self.disks).saturating_sub(dead),
+        };
+        let for_one =
+            (self.window_bytes).map(|it| for_a_loss.max(it + largest_log / 100 * RESERVE_PERCENT));
         for_one.map_or(for_all, |it| it.min(for_all))
     }
 
@@ -120,15 +129,27 @@ impl Space {
 
     /// How many copies like this one there is room for, once the backup has written so much in all.
     pub fn room_for(&self, order: &CopyOrder, bytes_written: u64) -> u64 {
-        let is_reserved = self.is_disk_low && self.held.dead > 0 && self.window_bytes.is_some();
+        let may_wait = self.window_bytes.is_some() && !order.skips_rests;
         let kept = match order.purpose {
-            Purpose::Repair if is_reserved && !order.skips_rests => return 0,
+            Purpose::Repair if may_wait && self.is_disk_low && self.held.dead > 0 => return 0,
+            Purpose::Repair if may_wait && !Mutant::RepairsTakeTheReserve.is_on() => {
+                let bytes = copies::room_beside_repairs(self.held.largest_log);
+                NO_MORE_COPIES_BELOW_SEGMENTS + bytes / self.segment_bytes
+            }
             Purpose::Repair | Purpose::Replayed => NO_MORE_COPIES_BELOW_SEGMENTS,
             Purpose::Merged => HEADS_ONLY_BELOW_SEGMENTS,
             Purpose::End => return u64::MAX,
         };
         let unmeasured = self.measured.map_or(0, |it| bytes_written - it.1);
         (self.free_segments).saturating_sub(kept + unmeasured.div_ceil(self.segment_bytes))
+    }
+
+    /// The answer to a copy for which there is no room.
+    pub fn refusal(&self) -> CopyOutcome {
+        match self.window_bytes.is_some() && !Mutant::NoRoomIsAFailure.is_on() {
+            true => CopyOutcome::NoRoom,
+            false => CopyOutcome::CannotStore,
+        }
     }
 
     /// Says whether to measure now: after each segment's worth of writes, and after `pause`,

@@ -5,7 +5,7 @@
 //! backup that returns with its disk gets the same orders, and finds that it need only check what
 //! it has. So a segment that still has two copies waits a little for a dead backup to return.
 
-use super::placement::Placement;
+use super::placement::{Need, Placement};
 use super::segments::{News, Segment, Segments};
 use crate::link_pace::LinkPace;
 use crate::{Config, Turn};
@@ -138,6 +138,13 @@ impl Copying {
                 segments.add_holder(report.segment.id, transfer.target, report.stamp);
             }
             CopyOutcome::CannotStore => placement.penalize(transfer.target, now),
+            CopyOutcome::NoRoom => {
+                let need = Need {
+                    purpose: transfer.order.purpose,
+                    skips_rests: transfer.order.skips_rests,
+                };
+                placement.note_no_room(transfer.target, need, now)
+            }
             CopyOutcome::CannotFetch | CopyOutcome::Working => {
                 self.queue(transfer.order.purpose).paused_until = now + self.timing.copy_pause()
             }
@@ -176,8 +183,11 @@ impl Copying {
             } else if purpose == Purpose::Replayed {
                 has_room_at = queue.start_more(&mut self.outflow, segments, turn);
             }
-            for id in queue.running.clone() {
-                let segment = segments.get(id).expect("it would have left the queue");
+            let segment = |id: &SegmentId| segments.get(*id).expect("it would have left the queue");
+            let mut running = Vec::from_iter(queue.running.iter().map(segment));
+            // A third copy that finds no room pauses the queue, which must not hold up a second one.
+            running.sort_by_key(|it| due(it, Time::NEVER));
+            for segment in running {
                 self.start_transfers(segment, purpose, placement, log, turn);
             }
         }
@@ -255,6 +265,15 @@ impl Copying {
         turn: &Turn,
     ) {
         let (id, mut backups) = (segment.info.id, self.backups(segment));
+        let skips_rests = match purpose {
+            Purpose::Repair => segment.holders().len() < COPIES - 1,
+            Purpose::Replayed => self.has_chained_sources,
+            Purpose::End | Purpose::Merged => false,
+        };
+        let need = Need {
+            purpose,
+            skips_rests,
+        };
         while backups.len() < COPIES && turn.now >= self.queue(purpose).paused_until {
             let origin = if segment.bytes(log).is_some() {
                 Some(Origin::Master(self.master))
@@ -264,7 +283,7 @@ impl Copying {
             };
             let target = match self.take_offer(id, &backups, placement, turn) {
                 Some(target) => Some((target, origin.unwrap_or(Origin::Master(self.master)))),
-                None => placement.another(&backups, turn).zip(origin),
+                None => placement.another(&backups, need, turn).zip(origin),
             };
             let Some((target, from)) = target else {
                 if origin.is_none() && backups.is_empty() {
@@ -284,11 +303,7 @@ impl Copying {
                 digest: Bytes::new(),
                 is_urgent: false,
                 twin: segment.twin.filter(|_| !segment.is_in_log()),
-                skips_rests: match purpose {
-                    Purpose::Repair => segment.holders().len() < COPIES - 1,
-                    Purpose::Replayed => self.has_chained_sources,
-                    Purpose::End | Purpose::Merged => false,
-                },
+                skips_rests,
             };
             self.transfers.start(order, target, turn.now);
             backups.push(target);

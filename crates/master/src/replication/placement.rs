@@ -8,6 +8,7 @@ use scatterback_probes::Mutant;
 use scatterback_protocol::copies::BackupId;
 use scatterback_protocol::map::site::{Domain, Site};
 use scatterback_protocol::map::{ClusterMap, Member, copysets};
+use scatterback_protocol::message::Purpose;
 use scatterback_protocol::probes::Probes;
 use scatterback_protocol::segment::SPARES_MAX;
 use scatterback_protocol::{COPIES, LogId, NodeId, Penalties, Retry, Time, Timing};
@@ -49,6 +50,8 @@ pub struct Placement {
     too_full_since: BTreeMap<NodeId, Time>,
     /// Those for which that has lasted, and which have lately said so.
     too_full: Penalties<LogId>,
+    /// Backups that have lately had no room for a copy. They are as good as ever for heads, and for other needs.
+    no_room: Penalties<(LogId, Need)>,
     /// Backups that have lately failed this master.
     failed: Penalties<BackupId>,
     /// Machines that have lately been slow, and are chosen only if there is no other.
@@ -66,6 +69,13 @@ enum Standard {
     Any,
 }
 
+/// What decides how much of a disk's last room a copy may take.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Need {
+    pub purpose: Purpose,
+    pub skips_rests: bool,
+}
+
 /// What a backup is chosen for.
 #[derive(Clone, Copy)]
 enum Use<'a> {
@@ -78,7 +88,9 @@ enum Use<'a> {
     Spare { preferred: &'a [BackupId] },
     /// A disk that is too full for deletes still takes its share of copies.
     Other,
-    /// The same, but only one that shares a home with some of the others will do.
+    /// The same, but not one that has lately had no room for such a copy.
+    Copy(Need),
+    /// Like `Other`, but only one that shares a home with some of the others will do.
     Homing,
 }
 
@@ -116,6 +128,7 @@ impl Placement {
             disk_low: Penalties::default(),
             too_full_since: BTreeMap::new(),
             too_full: Penalties::default(),
+            no_room: Penalties::default(),
             failed: Penalties::default(),
             slow: Penalties::default(),
             unreached: Unreached::default(),
@@ -331,6 +344,10 @@ impl Placement {
             .note_failure(backup.node, now, self.timing.avoid_slow());
     }
 
+    pub fn note_no_room(&mut self, backup: BackupId, need: Need, now: Time) {
+        (self.no_room).penalize((backup.incarnation, need), now, self.timing.avoid_failed());
+    }
+
     /// Whether it is dead, or has lately failed this master.
     pub fn has_failed(&self, backup: BackupId, turn: &Turn) -> bool {
         !backup.is_alive(turn.map)
@@ -449,8 +466,8 @@ impl Placement {
     }
 
     /// One more backup for a segment that has these.
-    pub fn another(&mut self, others: &[BackupId], turn: &Turn) -> Option<BackupId> {
-        self.choose(others, Use::Other, turn)
+    pub fn another(&mut self, others: &[BackupId], need: Need, turn: &Turn) -> Option<BackupId> {
+        self.choose(others, Use::Copy(need), turn)
             .map(|(backup, _)| backup)
     }
 
@@ -540,10 +557,10 @@ impl Placement {
                 preferred,
             } => (strikes_max, preferred),
             Use::Spare { preferred } => (u32::MAX, preferred),
-            Use::Other | Use::Homing => (0, &[][..]),
+            Use::Other | Use::Copy(_) | Use::Homing => (0, &[][..]),
         };
         let is_spare = matches!(purpose, Use::Spare { .. });
-        let is_copy = matches!(purpose, Use::Other | Use::Homing);
+        let is_copy = matches!(purpose, Use::Other | Use::Copy(_) | Use::Homing);
         let is_fit = |it: &BackupId| it.is_alive(turn.map) && self.is_still_eligible(*it);
         let mut first = nodes_of(&Vec::from_iter(preferred.iter().copied().filter(is_fit)));
         let preferred = first.len();
@@ -605,6 +622,7 @@ impl Placement {
             let rival = best.filter(|&(_, best)| wants_rival && drawbacks == best);
             if (is_better || rival.is_some())
                 && self.failed.strikes(&backup, turn.now) <= strikes_max
+                && !matches!(purpose, Use::Copy(it) if self.no_room.is_avoided(&(member.log, it), turn.now))
                 && self.may_join(turn.map, member, others)
             {
                 let segments = |node| self.homes.load(node, &mates);

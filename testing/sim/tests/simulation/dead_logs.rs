@@ -6,7 +6,7 @@ use crate::stage::{FOREVER, SECOND, Stage, play_with};
 use scatterback_format::replica::Key;
 use scatterback_protocol::LogId;
 use scatterback_protocol::message::{Message, Purpose, ToBackup, ToMaster};
-use scatterback_sim::clients::KeyKind;
+use scatterback_sim::clients::{Command, KeyKind, Request};
 use scatterback_sim::world::Id;
 use scatterback_sim::world::network::{Fate, Packet, id_of};
 use scatterback_sim::{Promise, Setup, World};
@@ -221,5 +221,102 @@ pub fn one_of_two_logs_cannot_be_replayed(world: &mut World) {
         Promise::Recovery.fail("a log waits for one that cannot be finished");
     }
     assert!(is_needed(world, stuck));
+    give_unlimited_room(world);
+}
+
+/// Clients write until they are refused, which they are only when the disks are nearly full.
+fn fill_disks(world: &mut World) {
+    give_room(world, world.nodes(), 170);
+    grow_until_refused(world).expect("the disks fill before the memory does");
+}
+
+fn demand_deletes(world: &mut World, keys: impl Iterator<Item = usize>) {
+    for key in keys {
+        let master = world.observer.owner(world.workload.keys[key].slot);
+        let command = Command::Delete;
+        let reply = world.try_at(master.expect("it has a master"), Request { key, command });
+        if reply.as_ref().is_none_or(|it| it.is_refusal()) {
+            Promise::Limits.fail(format!("a delete gets {reply:?}"));
+        }
+    }
+}
+
+fn segments_short(world: &mut World) -> u64 {
+    let status = world.operator().status().expect("a coordinator answers");
+    let healths = status.nodes.iter().filter_map(|it| it.health.as_ref());
+    healths.map(|it| it.segments_short).sum()
+}
+
+#[test]
+fn repairs_that_are_put_off_stop_neither_deletes_nor_the_copies_of_a_dead_log() {
+    play_with(setup, copies_outlast_the_delay_of_repairs);
+}
+
+pub fn copies_outlast_the_delay_of_repairs(world: &mut World) {
+    fill_disks(world);
+    give_room(world, world.nodes(), 90);
+    let is_fetch = |it: &Packet| matches!(&it.message, Message::Master(ToMaster::Fetch(it)) if it.purpose == Purpose::Replayed);
+    world.obstruct(Fate::Lost, FOREVER, is_fetch);
+    world.kill(0);
+    world.run_for(SECOND * 25);
+    world.heal_network();
+    let mut cold = world.keys(|key| key.kind == KeyKind::Cold).into_iter();
+    for _ in 0..20 {
+        world.run_for(SECOND / 2);
+        demand_deletes(world, cold.by_ref().take(10));
+    }
+    demand_all_freed(world);
+    give_unlimited_room(world);
+}
+
+/// No disk has room for the dead log's copies. A master must still find the ones that have room for deletes.
+#[test]
+fn a_master_whose_copies_are_refused_leaves_the_fullest_disk() {
+    play_with(setup, |world| {
+        let subject = world.subject();
+        give_room(world, world.nodes(), 26);
+        world.run_for(SECOND * 8);
+        let victim = world.nodes().find(|&it| it != subject.master);
+        world.kill(victim.expect("there are six"));
+        world.run_for(SECOND * 20);
+        give_room(world, world.nodes(), 25);
+        let fullest = world.subject_of(subject.key).backups[0];
+        give_room(world, fullest..fullest + 1, 20);
+        world.run_for(SECOND * 8);
+        demand_deletes(world, [subject.key].into_iter());
+        give_unlimited_room(world);
+    });
+}
+
+#[test]
+fn disks_that_clients_have_filled_have_room_for_a_lost_node_and_then_for_a_crash() {
+    play_with(eight_nodes, one_node_is_lost_and_another_crashes);
+}
+
+pub fn one_node_is_lost_and_another_crashes(world: &mut World) {
+    fill_disks(world);
+    world.kill(0);
+    demand_all_freed(world);
+    world.run_for(SECOND * 40);
+    if segments_short(world) > 0 {
+        Promise::Limits.fail("there is no room for the lost disk's replicas");
+    }
+    world.kill(1);
+    demand_all_freed(world);
+    give_unlimited_room(world);
+}
+
+#[test]
+fn repairs_leave_the_room_for_the_next_dead_log() {
+    play_with(eight_nodes, nodes_are_lost_one_by_one);
+}
+
+pub fn nodes_are_lost_one_by_one(world: &mut World) {
+    fill_disks(world);
+    for node in 0..3 {
+        world.kill(node);
+        demand_all_freed(world);
+        world.run_for(SECOND * 40);
+    }
     give_unlimited_room(world);
 }

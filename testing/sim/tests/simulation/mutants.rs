@@ -367,6 +367,21 @@ fn script(mutant: Mutant) -> Option<Script> {
                 dead_logs::everything_restarts_again_and_again,
             ));
         }
+        NoRoomIsAFailure => {
+            return Some((
+                dead_logs::setup,
+                dead_logs::copies_outlast_the_delay_of_repairs,
+            ));
+        }
+        RepairsTakeTheReserve => {
+            return Some((dead_logs::eight_nodes, dead_logs::nodes_are_lost_one_by_one));
+        }
+        NoRoomForRepairs => {
+            return Some((
+                dead_logs::eight_nodes,
+                dead_logs::one_node_is_lost_and_another_crashes,
+            ));
+        }
         StuckLogKeepsItsTurn => {
             return Some((
                 dead_logs::eight_nodes,
