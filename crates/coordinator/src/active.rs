@@ -424,6 +424,7 @@ impl Active {
             self.renew_reserve(turn);
             let movers = self.source_drops.propose(&mut self.store);
             self.balancer.moves_end(movers, self.store.draft());
+            self.recoveries.drop_superseded_sources(&mut self.store);
             self.detector.review_copies(self.store.committed());
             duty::note_disks(&self.detector, &mut self.store);
             duty::note_needed(&mut self.store);

@@ -8,7 +8,7 @@ use crate::machine::Outbox;
 use crate::map::{ClusterMap, Member};
 use crate::message::{CopyOrder, CopyOutcome, CopyReport, ToBackup};
 use crate::segment::SegmentInfo;
-use crate::{Addr, LogId, NodeId, Retry, SegmentId, Time, Timing};
+use crate::{Addr, COPIES, LogId, NodeId, Retry, SegmentId, Time, Timing};
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 

@@ -256,6 +256,7 @@ pub struct Source {
     #[n(1)]
     pub epoch: AssignmentId,
     /// Its master has replayed all the earlier sources. While it lives, they need not be read.
+    /// The first source has this if they were dropped after its death, so that its slots never return to its memory.
     #[n(2)]
     pub is_complete: bool,
 }

@@ -709,6 +709,9 @@ pub struct CopyReport {
     pub stamp: u64,
     #[n(5)]
     pub outcome: CopyOutcome,
+    /// The map says so too, but quick copies could use up the reserve before it comes (rule: one-log-can-be-freed).
+    #[cbor(n(6), default)]
+    pub is_disk_low: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]

@@ -1,6 +1,6 @@
 //! How segments are described to those who do not have their bytes.
 
-use crate::{Addr, ClusterId, LogId, NodeId, SegmentId, Seq, Slot};
+use crate::{Addr, AssignmentId, ClusterId, LogId, NodeId, SegmentId, Seq, Slot, SlotRange};
 use minicbor::{Decode, Encode};
 use std::time::Duration;
 
@@ -128,9 +128,19 @@ pub struct Digest {
     /// It stands for the dates that no entry has (rule: no-late-writes). It needs feature level 9.
     #[n(5)]
     pub date_watermark: Option<crate::stamp::Watermark>,
+    /// The takeovers whose copies are all among the segments, by slot epoch, while they still have their sources
+    /// (rule: copies-outlive-their-heir). It is set from feature level 12 on.
+    #[n(6)]
+    pub inherited: Option<Vec<(AssignmentId, SlotRange)>>,
 }
 
 impl Digest {
+    /// Whether the log has its own copies of all that these slots held before it got them with this epoch.
+    pub fn has_inherited(&self, epoch: AssignmentId, slots: SlotRange) -> bool {
+        let mut all = self.inherited.iter().flatten();
+        all.any(|&(its, all)| its == epoch && all.first <= slots.first && slots.last <= all.last)
+    }
+
     /// The highest number in a log that ends with this digest's `head`.
     pub fn highest_seq(&self, head: SegmentInfo) -> Seq {
         let others = self.segments.iter().map(|it| it.highest_seq);

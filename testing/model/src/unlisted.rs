@@ -1,5 +1,6 @@
 //! A dead master's side segments are freed before its log is, and nothing is lost by that
 //! (rule: free-only-when-told). It then holds no part of an unfinished lot (rule: copies-come-in-lots).
+//! Its source is dropped if its end lists the whole lot (rule: copies-outlive-their-heir).
 //!
 //! The master is an heir that copies two parts of a source, and its cleaner merges one victim. It may die at any
 //! step. Any head from the last that has counted may be proven, as [`fencing`](crate::fencing) shows. Two coordinators
@@ -44,6 +45,10 @@ pub enum Flaw {
     DropSourceUnlisted,
     /// Each part joins the log as soon as it is copied.
     PartsJoinOneByOne,
+    /// A dead heir's source is dropped as soon as an end is proven that lists the lot.
+    SupersedeUnrecorded,
+    /// It is dropped if the last head that was opened lists the lot.
+    SupersedeByLastHead,
 }
 
 #[derive(Clone, Debug, PartialEq, Hash)]
@@ -87,6 +92,8 @@ pub enum Step {
     Record(usize),
     Order(usize),
     Obey(usize),
+    /// The source of the dead master is dropped and retired.
+    Supersede(usize),
     StoreGoesBack,
     /// The end's replicas are lost, or none can be proven. An operator takes this head.
     Guess(usize),
@@ -132,7 +139,12 @@ impl Model for Unlisted {
         }
         for who in 0..2 {
             steps.extend((state.counted..state.heads.len()).map(|head| Step::Prove(who, head)));
-            steps.extend([Step::Record(who), Step::Order(who), Step::Obey(who)]);
+            steps.extend([
+                Step::Record(who),
+                Step::Order(who),
+                Step::Obey(who),
+                Step::Supersede(who),
+            ]);
         }
         if !state.is_counter_remembered && !state.has_gone_back {
             steps.push(Step::StoreGoesBack);
@@ -185,6 +197,20 @@ impl Model for Unlisted {
                 state.held &= !segments;
                 state.is_given_back = true;
                 state.is_counter_remembered = !self.has(Flaw::ForgetCounter);
+            }
+            Step::Supersede(who) => {
+                let early = proven(who).filter(|_| self.has(Flaw::SupersedeUnrecorded));
+                let end = early
+                    .or(state.recorded)
+                    .filter(|it| it.salvaged.is_none())?;
+                let head = match self.has(Flaw::SupersedeByLastHead) {
+                    true => state.heads.len() - 1,
+                    false => end.head,
+                };
+                if state.heads[head] & LOT != LOT {
+                    return None;
+                }
+                (state.has_source, state.is_counter_remembered) = (false, true);
             }
             Step::StoreGoesBack => {
                 (state.recorded, state.has_gone_back) = (None, true);

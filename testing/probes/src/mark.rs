@@ -47,6 +47,8 @@ listed_enum! {
         CopiesAwaitTheirTurn,
         /// A dead master's unfinished copies were freed before its log was.
         UnlistedCopiesGivenBack,
+        /// A dead heir's digest showed that its sources were no longer needed.
+        SupersededSourcesDropped,
         /// Tombstones took a replay beyond its limit, and it got a loan of memory for them.
         ReplayBorrowed,
         ReplayedEntryShed,

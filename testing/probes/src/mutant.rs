@@ -465,6 +465,10 @@ listed_enum! {
         RepairsTakeTheReserve,
         /// Clients leave no room for the replicas of a lost disk (rule: one-log-can-be-freed).
         NoRoomForRepairs,
+        /// Only a living heir's word drops a source (rule: copies-outlive-their-heir).
+        KeepSupersededSources,
+        /// A digest names a takeover whose copies are still being made (rule: copies-outlive-their-heir).
+        InheritedBeforeCopied,
         /// The cleaner leaves replayed buffers alone until they have their copies (rule: copies-come-in-lots).
         ReplayedGarbageWaits,
         /// Each of a takeover's copies joins the log as soon as it is made (rule: copies-come-in-lots).

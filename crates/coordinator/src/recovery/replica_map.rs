@@ -95,7 +95,7 @@ impl Answer {
     }
 
     pub fn holds_any(&self) -> bool {
-        !self.replicas.is_empty() || !self.seats.is_empty()
+        !(self.replicas.is_empty() && self.seats.is_empty() && self.directories.is_empty())
     }
 }
 

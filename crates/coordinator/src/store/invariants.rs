@@ -81,10 +81,18 @@ fn check_assignment(state: &State, assignment: &Assignment) {
         assert!(assignment.epoch <= assignment.id, "an epoch is an id");
     } else {
         let current = state.map.assignment_of(assignment.slots.first);
+        let logs = |it: &Assignment| Vec::from_iter(it.sources.iter().map(|it| (it.log, it.epoch)));
+        let keeps_the_later = |it: &Assignment| {
+            (it.id, it.slots) == (assignment.id, assignment.slots)
+                && it.sources.len() > assignment.sources.len()
+                && logs(it).ends_with(&logs(assignment))
+                && assignment.sources[0].is_complete
+        };
         assert!(
-            assignment.sources.is_empty()
-                && current
-                    .is_some_and(|it| (it.log, it.epoch) == (assignment.log, assignment.epoch)),
+            current.is_some_and(|it| {
+                (it.log, it.epoch) == (assignment.log, assignment.epoch)
+                    && (assignment.sources.is_empty() || keeps_the_later(it))
+            }),
             "an assignment's id is used again only to drop its sources"
         );
     }

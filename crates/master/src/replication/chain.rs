@@ -674,6 +674,7 @@ impl Chain {
         turn: &mut Turn,
     ) {
         let may_publish = self.may_publish();
+        let are_heads_synced = self.head().is_some_and(Head::is_known_to_sync);
         self.end_head(parts, turn);
         self.stage = Stage::Opening { after_trouble };
         if after_trouble {
@@ -687,7 +688,11 @@ impl Chain {
         if backups.len() == COPIES && may_publish {
             parts.segments.publish_revisions(id, parts.log);
         }
-        let digest = parts.segments.digest(parts.log, self.last_lasting);
+        let mut digest = parts.segments.digest(parts.log, self.last_lasting);
+        // No source may be dropped for a digest that a power cut could take (rule: synced-before-freed).
+        if are_heads_synced && turn.map.feature_level >= FeatureLevel::RELEASE_0_7 {
+            digest.inherited = parts.segments.inherited();
+        }
         self.synopsis = Some(Synopsis::of(&digest));
         let mut head = Head::new(
             (self.log, id),

@@ -206,6 +206,11 @@ impl Head {
         heard < counter && self.links.iter().any(is_new)
     }
 
+    /// Whether all its backups have answered, and sync what they confirm.
+    pub fn is_known_to_sync(&self) -> bool {
+        self.is_open() && self.takes_writes() && !self.may_be_unsynced
+    }
+
     /// Whether a loss of power everywhere could take some of its saved records.
     pub fn may_lose_records(&self) -> bool {
         let is_closed = self.links.iter().any(|link| link.is_closed);

@@ -45,7 +45,7 @@ mod spreading;
 mod stranded;
 
 pub use confirmation::Answers;
-pub use segments::Segments;
+pub use segments::{Ending, Segments};
 
 use crate::link_pace::LinkPace;
 use crate::{Config, Turn};
@@ -58,6 +58,7 @@ use keepers::Keepers;
 use placement::Placement;
 use scatterback_log::{Log, RevisionId};
 use scatterback_protocol::admin::Figures;
+use scatterback_protocol::copies::BackupId;
 use scatterback_protocol::lease::Grant;
 use scatterback_protocol::map::site::Domain;
 use scatterback_protocol::map::{ClusterMap, Member};
@@ -139,9 +140,7 @@ impl Replication {
         self.chain.confirmations().confirmed()
     }
 
-    pub fn witnesses(
-        &self,
-    ) -> Option<[scatterback_protocol::copies::BackupId; scatterback_protocol::COPIES]> {
+    pub fn witnesses(&self) -> Option<[BackupId; scatterback_protocol::COPIES]> {
         self.chain.witnesses()
     }
 
@@ -204,6 +203,10 @@ impl Replication {
                 true => head.is_disk_low(),
                 false => !(head.lateness().knows_disks() && head.takes_removals()),
             })
+    }
+
+    pub fn set_endings(&mut self, endings: impl Iterator<Item = Ending>) {
+        self.segments.endings = endings.collect();
     }
 
     pub fn segments(&self) -> &Segments {
@@ -407,6 +410,9 @@ impl Replication {
                 let backup = turn.map.alive(report.backup, report.incarnation);
                 if backup.is_some_and(|it| it.is_disk_failed) {
                     return;
+                }
+                if let Some(backup) = backup.filter(|it| report.is_disk_low && !it.is_disk_low) {
+                    self.placement.note_disk_low(BackupId::of(backup), turn);
                 }
                 // If the segment has gone bad in memory, every further attempt would fail too.
                 if matches!(report.outcome, CopyOutcome::CannotFetch)

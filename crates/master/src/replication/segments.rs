@@ -16,7 +16,7 @@ use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::message::{Fetch, Purpose, ToBackup};
 use scatterback_protocol::segment::{Digest, SegmentInfo};
-use scatterback_protocol::{Addr, COPIES, LogId, NodeId, SegmentId, Seq};
+use scatterback_protocol::{Addr, AssignmentId, COPIES, LogId, NodeId, SegmentId, Seq, SlotRange};
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -37,6 +37,7 @@ pub struct Segments {
     copied: BTreeMap<Lot, Vec<SegmentId>>,
     /// In a digest whose head does not count yet.
     published: Vec<RevisionId>,
+    pub endings: Vec<Ending>,
     /// The last head whose digest added the copies of a takeover.
     last_inheriting: SegmentId,
     retired: VecDeque<Retired>,
@@ -53,6 +54,13 @@ pub struct Segments {
     moved: Vec<SegmentId>,
     /// The same, for the standing heirs.
     changed: Vec<SegmentId>,
+}
+
+/// A takeover that has all its copies in the log once these revisions are published.
+pub struct Ending {
+    pub epoch: AssignmentId,
+    pub slots: SlotRange,
+    pub revisions: Vec<RevisionId>,
 }
 
 pub struct Segment {
@@ -122,6 +130,7 @@ impl Segments {
             staged: Vec::new(),
             copied: BTreeMap::new(),
             published: Vec::new(),
+            endings: Vec::new(),
             last_inheriting: SegmentId(0),
             retired: VecDeque::new(),
             min_open_segment_wanted: SegmentId(0),
@@ -163,7 +172,15 @@ impl Segments {
             staged: Some(staged.map(|segment| segment.info.id).collect()),
             floor: Some(last_lasting.max(self.last_inheriting)),
             date_watermark: scatterback_log::dates::watermark(log).if_any(),
+            inherited: None,
         }
+    }
+
+    /// The takeovers whose copies the next digest lists (rule: copies-outlive-their-heir).
+    pub fn inherited(&self) -> Option<Vec<(AssignmentId, SlotRange)>> {
+        let is_listed = |it: &&Ending| it.revisions.iter().all(|it| self.published.contains(it));
+        let listed = self.endings.iter().filter(is_listed);
+        Some(Vec::from_iter(listed.map(|it| (it.epoch, it.slots)))).filter(|it| !it.is_empty())
     }
 
     pub fn take_news(&mut self) -> Vec<(SegmentId, News)> {

@@ -19,6 +19,8 @@ fn each_flaw_has_a_counterexample() {
         (Flaw::IgnoreLaterHead, NOTHING_LOST),
         (Flaw::DropSourceUnlisted, NOTHING_LOST),
         (Flaw::PartsJoinOneByOne, ROOM_COMES_BACK),
+        (Flaw::SupersedeUnrecorded, NOTHING_LOST),
+        (Flaw::SupersedeByLastHead, NOTHING_LOST),
     ] {
         let search = Unlisted { flaw: Some(flaw) }.checker().spawn_bfs().join();
         let found = search.discovery(property);

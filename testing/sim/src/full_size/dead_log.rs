@@ -54,6 +54,7 @@ pub fn digest_and_head(slots: SlotRange, scenario: &Scenario) -> (Digest, Segmen
             .map(|slot| (slot, Size { bytes, entries }))
             .collect(),
         date_watermark: None,
+        inherited: None,
     };
     (digest, segment(full + 1))
 }

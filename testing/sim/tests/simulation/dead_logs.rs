@@ -1,11 +1,11 @@
 //! A recovery always finishes, and stops no write (rule: one-log-can-be-freed, and rule: copies-come-in-lots).
 
-use crate::limits::{give_room, give_unlimited_room, grow_until_refused};
+use crate::limits::{give_room, give_unlimited_room, grow_until_refused, much_data};
 use crate::room;
-use crate::stage::{FOREVER, SECOND, Stage, play_with};
+use crate::stage::{FOREVER, SECOND, Stage, play, play_with};
 use scatterback_format::replica::Key;
 use scatterback_protocol::LogId;
-use scatterback_protocol::message::{Message, Purpose, ToBackup, ToMaster};
+use scatterback_protocol::message::{Message, Purpose, ToBackup, ToCoordinator, ToMaster};
 use scatterback_sim::clients::{Command, KeyKind, Request};
 use scatterback_sim::world::Id;
 use scatterback_sim::world::network::{Fate, Packet, id_of};
@@ -319,4 +319,105 @@ pub fn nodes_are_lost_one_by_one(world: &mut World) {
         world.run_for(SECOND * 40);
     }
     give_unlimited_room(world);
+}
+
+fn is_drop_of_sources(packet: &Packet) -> bool {
+    matches!(
+        packet.message,
+        Message::Coordinator(ToCoordinator::DropSources { .. })
+    )
+}
+
+#[test]
+fn copies_finish_on_well_filled_disks_after_restarts_of_everything_in_a_row() {
+    play_with(much_data, restarts_come_just_as_the_copies_end);
+}
+
+/// Four restarts are each cut short by the next, just before their old logs would be freed.
+pub fn restarts_come_just_as_the_copies_end(world: &mut World) {
+    give_room(world, world.nodes(), 120);
+    grow_until_refused(world).expect("the disks fill before the memory does");
+    let restart = |world: &mut World| {
+        world.everyone().for_each(|id| world.kill(id));
+        world.end_faults();
+    };
+    for _ in 0..4 {
+        restart(world);
+        world.obstruct(Fate::Lost, FOREVER, is_drop_of_sources);
+        world.run_for(SECOND * 20);
+    }
+    restart(world);
+    demand_all_freed(world);
+    give_unlimited_room(world);
+}
+
+/// The next heir has read both logs, and gets no copy of its own. So the dead heir's must do for the one after it.
+#[test]
+fn the_copies_of_an_heir_that_could_not_report_them_stand_in_for_its_source() {
+    play_with(one_slot, heir_dies_before_it_reports_its_copies);
+}
+
+pub fn heir_dies_before_it_reports_its_copies(world: &mut World) {
+    let subject = world.subject();
+    world.add_traffic();
+    world.obstruct(Fate::Lost, FOREVER, is_drop_of_sources);
+    world.kill(subject.master);
+    let heir = world.await_recovery_master(subject);
+    await_copies(world, 1, |it| it == heir);
+    world.run_for(SECOND * 3);
+    world.obstruct(Fate::Lost, FOREVER, is_takeover_copy);
+    match world.setup.seed % 2 {
+        0 => world.kill(heir),
+        _ => world.isolate(&[heir], SECOND * 2),
+    }
+    world.run_for(SECOND * 10);
+    assert!(!is_needed(world, subject.log));
+    assert_eq!(segments_on_disks(world, subject.log), 0);
+    world.nodes().for_each(|id| world.kill(id));
+}
+
+#[test]
+fn unfinished_copies_do_not_stand_in_for_a_source() {
+    play_with(one_slot, two_heirs_die_before_their_copies_end);
+}
+
+pub fn two_heirs_die_before_their_copies_end(world: &mut World) {
+    let subject = world.subject();
+    world.kill(subject.master);
+    let heir = world.await_recovery_master(subject);
+    await_copies(world, 30, |it| it == heir);
+    world.obstruct(Fate::Lost, FOREVER, is_takeover_copy);
+    let inherited = world.subject_of(subject.key);
+    world.fill_heads(inherited, 2);
+    world.kill(heir);
+    world.run_for(SECOND * 10);
+    world.nodes().for_each(|id| world.kill(id));
+}
+
+/// Such a node is no juror, and has no replica. Its next inventory would free the file too, but much later.
+#[test]
+fn a_node_that_keeps_only_a_key_directory_of_a_log_hears_of_its_retirement() {
+    let keepers_seen = std::cell::Cell::new(0);
+    play(16, |world| {
+        let subject = world.subject();
+        world.fill_heads(subject, 3);
+        world.run_for(SECOND * 8);
+        let files = |world: &World, node: Id| {
+            let keys =
+                (world.processes[node].disk.files()).filter_map(|it| Key::from_file_name(it.0));
+            Vec::from_iter(keys.filter(|it| it.log == subject.log))
+        };
+        let keeps_only = |keys: Vec<Key>| {
+            !keys.is_empty() && keys.iter().all(|it| it.segment.described().is_some())
+        };
+        let keepers = Vec::from_iter(world.nodes().filter(|&it| keeps_only(files(world, it))));
+        world.kill(subject.master);
+        world.await_sent(|it| {
+            matches!(it.message, Message::Backup(ToBackup::Retired { log, .. }) if log == subject.log)
+        });
+        world.run_for(SECOND / 10);
+        keepers_seen.update(|it| it + keepers.len());
+        (keepers.into_iter()).for_each(|it| assert_eq!(files(world, it), []));
+    });
+    assert!(keepers_seen.get() > 0);
 }

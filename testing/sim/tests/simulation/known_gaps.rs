@@ -8,7 +8,7 @@ use crate::on_demand::write_in_own_segment;
 use crate::on_demand::{ask, await_missing, destroy_replicas, expect, segment_with, show};
 use crate::racks::total;
 use crate::stage::{FOREVER, SECOND, Stage, play, play_with};
-use crate::{failback, limits, races, room, torn};
+use crate::{failback, races, room, torn};
 use scatterback_protocol::message::Message::{Backup, Coordinator};
 use scatterback_protocol::message::{ToBackup, ToCoordinator};
 use scatterback_sim::clients::{KeyKind, Reply};
@@ -262,10 +262,6 @@ fn known_bug_a_node_that_returns_soon_after_a_scan_has_its_data_copied_twice() {
     });
 }
 
-fn has_sources(world: &World) -> bool {
-    (world.observer.map.assignments()).any(|it| !it.sources.is_empty())
-}
-
 /// Clients fill one slot after another, as fast as the cluster takes their writes. The bug shows in about half of
 /// the worlds, by where their slots lie.
 #[test]
@@ -290,31 +286,6 @@ fn known_bug_a_cluster_that_is_filled_quickly_has_no_room_for_two_failures() {
         assert_eq!(waiting, 0, "two failures have left slots partly served");
         world.end_faults();
         room::shrink(world, cold);
-    });
-}
-
-/// Two restarts are each cut short by the next, just before their old logs would be freed.
-#[test]
-#[should_panic = "the copies are stuck"]
-fn known_bug_copies_stick_on_well_filled_disks_after_restarts_of_everything_in_a_row() {
-    play_with(limits::much_data, |world| {
-        limits::give_room(world, world.nodes(), 120);
-        limits::grow_until_refused(world).expect("the disks fill before the memory does");
-        let restart = |world: &mut World| {
-            world.everyone().for_each(|id| world.kill(id));
-            world.end_faults();
-        };
-        for _ in 0..if is_control(world) { 0 } else { 2 } {
-            restart(world);
-            world.obstruct(Fate::Lost, FOREVER, |it| {
-                matches!(it.message, Coordinator(ToCoordinator::DropSources { .. }))
-            });
-            world.run_for(SECOND * 20);
-        }
-        restart(world);
-        world.run_for(SECOND * 60);
-        demand(world, !has_sources(world), "the copies are stuck");
-        limits::give_unlimited_room(world);
     });
 }
 

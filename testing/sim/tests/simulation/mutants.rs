@@ -382,6 +382,18 @@ fn script(mutant: Mutant) -> Option<Script> {
                 dead_logs::one_node_is_lost_and_another_crashes,
             ));
         }
+        KeepSupersededSources => {
+            return Some((
+                limits::much_data,
+                dead_logs::restarts_come_just_as_the_copies_end,
+            ));
+        }
+        InheritedBeforeCopied => {
+            return Some((
+                dead_logs::one_slot,
+                dead_logs::two_heirs_die_before_their_copies_end,
+            ));
+        }
         StuckLogKeepsItsTurn => {
             return Some((
                 dead_logs::eight_nodes,

@@ -1,7 +1,7 @@
 //! Scripts for the rare paths that a fixed share of the random seeds could miss.
 
 use crate::stage::{SECOND, play_with};
-use crate::{dates, pulses, room};
+use crate::{dates, dead_logs, pulses, room};
 use scatterback_probes::Mark;
 use scatterback_sim::{Setup, World};
 
@@ -13,6 +13,11 @@ pub const SCRIPTED: &[Scripted] = &[
         Mark::JudgedByDates,
         crate::races::setup,
         dates::field_is_written_again_before_a_crash,
+    ),
+    (
+        Mark::SupersededSourcesDropped,
+        dead_logs::one_slot,
+        dead_logs::heir_dies_before_it_reports_its_copies,
     ),
     (Mark::VerdictWithheld, pulses::setup, no_node_can_be_heard),
     (

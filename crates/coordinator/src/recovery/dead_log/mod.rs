@@ -25,7 +25,7 @@ use scatterback_protocol::admin::{Consent, RecoveryReport};
 use scatterback_protocol::losses::LOST_END;
 use scatterback_protocol::map::{Assignment, Member};
 use scatterback_protocol::message::{CopyReport, ToBackup, ToMaster};
-use scatterback_protocol::segment::{Inventory, SegmentInfo, Size};
+use scatterback_protocol::segment::{Digest, Inventory, SegmentInfo, Size};
 use scatterback_protocol::takeover::{Progress, TakeoverReport};
 use scatterback_protocol::{
     Addr, AssignmentId, COPIES, FeatureLevel, LogId, NodeId, Retry, SegmentId, Seq, Slot,
@@ -250,6 +250,13 @@ impl Recovery {
     pub fn is_late(&self, turn: &Turn) -> bool {
         turn.now >= self.declared + turn.config.timing.probe()
             && self.recovery_masters.progress() < Some(Progress::Answering)
+    }
+
+    /// The digest of its recorded end, if that was proven and nothing is missing.
+    pub fn sound_digest(&self, record: &LogRecord) -> Option<&Digest> {
+        let head = record.valid_end().filter(|it| !it.has_gap())?.head?;
+        let is_whole = self.phase.located().is_some_and(|it| it.missing.is_empty());
+        (self.digests.of(head.id)).filter(|_| is_whole && !self.loss.is_pending())
     }
 
     pub fn is_walking(&self) -> bool {
