@@ -97,6 +97,7 @@ master's keys waited until its whole log had been replayed.
 - [deleting-slowly.md](deleting-slowly.md): why deleting replicas slowed every write, and copying them did not
 - [lost-commits.md](lost-commits.md): two rules in place of fenced and skipped ids, for a store that forgets a takeover
 - [full-disks.md](full-disks.md): making a full disk cost writes, and never reads
+- [bytes-written.md](bytes-written.md): how much garbage a log may keep, so that less is written to the disks
 - [dead-logs-take-turns.md](dead-logs-take-turns.md): making sure that some dead log can be freed, and letting an heir clean while it waits for its copies
 
 ## Clients

@@ -40,7 +40,7 @@ three copies of 3,750 entries of 547 B.
 | 30% | 1.30 | 1.87 | 11.5 | 2.38 | 14.6 |
 | 50% | 1.49 | 1.57 | 9.7 | 1.73 | 10.6 |
 
-The bound began at 25%, and has been 20% since 4c042a7 (rule: garbage-is-bounded). That leaves room under 1.3 for a
+The bound began at 25%, and was 20% from 4c042a7 until it [became 27%](bytes-written.md) (rule: garbage-is-bounded). That leaves room under 1.3 for a
 merge's output that is still being copied, and stays under 30 MB/s for traffic with no skew at all. Real processes
 agree. A backup wrote 14.5 MB/s with the log on disk at 1.20 at most, and 19.1 MB/s under `--durability disk`, whose
 [journal](head-journal.md) writes small appends twice.

@@ -2,7 +2,7 @@
 
 **Summary.** A recovery answered quickly, and then left a debt that nothing bounded: new copies that were slow, a dead log that stayed whole until the last of them, and replayed garbage that the cleaner could not reach.
 After 18 single crashes a cluster with disks of the manual's size took no write again. Now a takeover copies a few buffers at a time and lists them all at once, a dead heir's unlisted copies are freed, and on nearly full disks one dead log at a time gets the last room.
-The reserve on a disk is about one log's share, where it was half of the disk. [What is left](#what-is-left) has one way in which the copies can still stick.
+The reserve on a disk is about one log's share, where it was half of the disk. It has since got [a second share](bugs/repairs-on-filled-disks.md), for the replicas of a lost disk.
 
 ## The problem
 
@@ -81,11 +81,11 @@ The aim for the last row was 20 s. The run that missed it had twice as much othe
 
 ## What is left
 
-1. **Copies that have joined the log are of no use if their master dies before the coordinator has dropped its sources.** That is a few tenths of a second for each takeover, and longer while no coordinator runs. A restart of everything at that moment uses up the reserve, and on disks that clients have filled the copies then stick
-   (`known_bug_copies_stick_on_well_filled_disks_after_restarts_of_everything_in_a_row`). The cure would be a digest that names the assignments which are complete in it, so that the recovery of that log can leave their older sources out. That changes which logs a recovery reads, and needs a model of its own.
+1. **Copies that had joined the log were of no use if their master died before the coordinator had dropped its sources.** That is [fixed](bugs/room-for-failures-missing.md), except under `--durability memory`.
 2. **Each backup works out the reserve from its own files.** It does not count slots that have grown under several dead owners, the heads that each death leaves, or several failures at once on disks that were full already. The choice by cost prefers the logs in which the growth lies, but nothing proves that one always fits.
    The coordinator could add up what each log needs and frees, in the order of their turns, and tell the backups the highest sum.
 3. **A log that is replayed but does not fit keeps its turn.** Deletes then make room, and now also shrink what has yet to be copied.
 4. **Fourth replicas of a dead log,** from a repair and a backup that has returned, stay until the log is freed. So do a merge's victims that its master had no time to free.
 5. **A chunk does not grow with the time of a sync.** On disks with slow syncs, that is now what limits the copies.
-6. **Seed 800253 of 88878fe3** keeps a segment for nothing in a full cluster. It has not been traced.
+
+Seed 800253 of 88878fe3, which kept a segment for nothing, had [another cause](bugs/keeper-not-told.md).

@@ -12,7 +12,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [reads-counted-late](reads-counted-late.md): A test compared a count of reads that was still on its way
 - [left-by-the-new-follow](left-by-the-new-follow.md): Six faults of the rebuilt `follow`
 - [scars-after-the-ending](scars-after-the-ending.md): Slots were refused again after `torn` had ended all refusals
-- [repairs-on-filled-disks](repairs-on-filled-disks.md): Repairs on filled disks stop deletes, and use up the reserve
+- [repairs-on-filled-disks](repairs-on-filled-disks.md): Repairs on filled disks stopped deletes, and used up the reserve
 - [open-since-0.6.0](open-since-0.6.0.md): Bugs of 0.6.0 that have only an expected failure
 - [all-survivors-are-sources](all-survivors-are-sources.md): Slots that every survivor had handed on got no owner when their last owner died
 - [batch-apart-at-a-lock](batch-apart-at-a-lock.md): A producer's pipeline failed beside many consumers across slots
@@ -104,6 +104,8 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 
 ## Fixed
 
+- [copies-outrun-the-map](copies-outrun-the-map.md): Quick copies used up the reserve before the map told of it
+- [keeper-not-told](keeper-not-told.md): A node that kept only a key directory was not told that its log had retired
 - [dates-of-a-lagging-master](dates-of-a-lagging-master.md): An abandoned write undoes one that a master with a lagging clock has confirmed
 - [large-trade-never-ends](large-trade-never-ends.md): A large request across slots never ended on a busy machine
 - [only-room-is-shunned](only-room-is-shunned.md): Slots waited although a shunned node had room for them
@@ -622,7 +624,7 @@ We ran 59 of the 64 scripts with a folder again at b26302bf, in their default va
 | K34 | open | One step cannot be interrupted. Two long ones are fixed | [hard-numbers](hard-numbers.md), [wide-transaction-kills](wide-transaction-kills.md), [watched-keys-kill](watched-keys-kill.md) |
 | K35 | open | The store waits for two members | [store-waits-for-two](store-waits-for-two.md) |
 | K36 | open | A cut-off coordinator | [cut-off-coordinator](../cut-off-coordinator.md) |
-| K37 | open | Copies stick on well-filled disks | [room-for-failures-missing](room-for-failures-missing.md) |
+| K37 | fixed | Copies stick on well-filled disks | [room-for-failures-missing](room-for-failures-missing.md) |
 | K38 | partly fixed | Memory outside the limits. Fixed for held patches, and open at the proxy | [room-on-disks-and-in-memory](room-on-disks-and-in-memory.md), [small-finds-at-the-clients](small-finds-at-the-clients.md) |
 | K39 | partly fixed | A stop behind a stuck move | [stop-behind-stuck-move](stop-behind-stuck-move.md) |
 | K40 | open | Damaged members of the store | [audit](../audit.md) |

@@ -41,5 +41,6 @@ We did not try the other order. The master would return to that disk for its rac
 
 **The third fix.** Once [dead logs took turns](../dead-logs-take-turns.md), `after_a_crash_on_full_disks_deletes_are_taken_and_free_them` failed with seed 8. The copies stopped at 26 segments, as they should.
 But heads that opened later took one disk to 23.8, and three more to under 25. Deletes now go on down to 22, which leaves the cleaner 6 segments of its own where it had 8.
-One master also kept the fullest disk for 20 s although others had room, and that is not fixed. By reading, only an ack starts the search, and a master that refuses every write has nothing to send, so it rests.
-The cure may be that `review_rest` allows no rest while the head has no room for deletes. That has not been tried.
+
+**The fourth fix.** In that run one master also kept the fullest disk for 20 s, although others had room. We first blamed its rest, since only an acknowledgement starts the search. But one beat in five is answered.
+The search found nothing because the master [shunned every backup that had refused a copy](repairs-on-filled-disks.md), which it no longer does. The test is `a_master_whose_copies_are_refused_leaves_the_fullest_disk`.

@@ -692,7 +692,7 @@ impl Backup {
             incarnation: me.incarnation(),
             stamp: self.catalog.stamp(),
             outcome,
-            is_disk_low: self.housekeeping.space().is_disk_low(),
+            last_room: self.housekeeping.space().last_room(),
         };
         // Once a log is sealed, the coordinator looks after its replicas.
         if self.seals.is_sealed(order.log) {

@@ -4,8 +4,12 @@
 //! jumps down: a log that is over its target, after deletions or a recovery, may add half of what each merge frees.
 //! See `journal/cleaning.md`.
 
-/// Merging starts at 20%. The rest is for the record and the merges that end a little after the bound is met.
-const GARBAGE_PERCENT: usize = 28;
+/// Merging starts when the garbage on disk is this share of the live entries. It is as much as keeps a large log within
+/// 1.3 times those, since fuller segments cost far more to clean. See `journal/bytes-written.md`.
+pub(crate) const DISK_GARBAGE_PERCENT: usize = 27;
+/// Writes wait when the merges are behind by this share of the live entries, and by so many segments.
+const LAG_PERCENT: usize = 2;
+const LAG_SEGMENTS: usize = 8;
 /// A small log needs this much for its merges to overlap.
 const GARBAGE_SEGMENTS: usize = 16;
 /// However slow the copies are, writes may add a segment in this time.
@@ -45,7 +49,9 @@ impl DiskBound {
     /// The log has `bytes` on disk. Waiting is of use only if it `awaits_copies`.
     #[inline]
     pub fn review(&mut self, (bytes, live): (usize, usize), awaits_copies: bool, now_ms: u64) {
-        let garbage = (live / 100 * GARBAGE_PERCENT).max(GARBAGE_SEGMENTS * self.segment_bytes);
+        let lag = (live / 100 * LAG_PERCENT).max(LAG_SEGMENTS * self.segment_bytes);
+        let garbage =
+            (live / 100 * DISK_GARBAGE_PERCENT + lag).max(GARBAGE_SEGMENTS * self.segment_bytes);
         self.target_bytes = live + garbage;
         let elapsed = now_ms.saturating_sub(std::mem::replace(&mut self.reviewed_ms, now_ms));
         if self.is_lifted || !awaits_copies {
@@ -79,18 +85,18 @@ mod tests {
     fn deletions_hold_up_no_write_and_merges_then_tighten_the_bound() {
         let mut bound = bound_at(1_200_000, 1_000_000);
         bound.review((1_200_000, 100_000), true, 0);
-        assert_eq!(bound.bytes_max, 1_280_000);
+        assert_eq!(bound.bytes_max, 1_290_000);
         bound.note_revision(1_200_000, 1_000_000);
-        assert_eq!(bound.bytes_max, 1_180_000);
+        assert_eq!(bound.bytes_max, 1_190_000);
     }
 
     #[test]
     fn copies_that_are_stuck_let_writes_trickle_and_a_recovery_lets_them_run() {
         let mut bound = bound_at(1_200_000, 1_000_000);
-        bound.review((1_280_400, 1_000_000), true, 500);
-        assert!(bound.is_exceeded_by(1_280_400));
-        bound.review((1_280_400, 1_000_000), true, 1000);
-        assert!(!bound.is_exceeded_by(1_280_400));
+        bound.review((1_290_400, 1_000_000), true, 500);
+        assert!(bound.is_exceeded_by(1_290_400));
+        bound.review((1_290_400, 1_000_000), true, 1000);
+        assert!(!bound.is_exceeded_by(1_290_400));
         bound.is_lifted = true;
         bound.review((1_500_000, 1_000_000), true, 1000);
         assert!(!bound.is_exceeded_by(1_501_000) && !bound.is_near(1_503_000));

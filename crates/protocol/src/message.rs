@@ -709,9 +709,10 @@ pub struct CopyReport {
     pub stamp: u64,
     #[n(5)]
     pub outcome: CopyOutcome,
-    /// The map says so too, but quick copies could use up the reserve before it comes (rule: one-log-can-be-freed).
-    #[cbor(n(6), default)]
-    pub is_disk_low: bool,
+    /// If the disk is nearly full, the segments for which it has room. Quick copies could use up the reserve before
+    /// the map tells of that (rule: one-log-can-be-freed).
+    #[n(6)]
+    pub last_room: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]

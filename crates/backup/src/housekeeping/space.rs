@@ -113,6 +113,11 @@ impl Space {
         self.is_disk_low
     }
 
+    /// The free segments, if it is low.
+    pub fn last_room(&self) -> Option<u64> {
+        self.is_disk_low.then_some(self.free_segments)
+    }
+
     pub fn replica_bytes(&self) -> u64 {
         self.held.dead + self.held.live
     }

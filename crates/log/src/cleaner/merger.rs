@@ -2,6 +2,7 @@
 
 use super::Candidates;
 use super::merge::{Merge, Progress};
+use crate::disk_bound::DISK_GARBAGE_PERCENT;
 use crate::disk_log::DiskLog;
 use crate::memory::{Backpressure, Memory};
 use crate::store::{BufferId, Buffers, Handle, SlotGroup, Stage, Store};
@@ -10,9 +11,6 @@ use crate::turn::Turn;
 use scatterback_probes::Mutant;
 use std::collections::{BTreeSet, VecDeque};
 
-/// Merging starts when the garbage on disk is this share of the live entries. See
-/// `journal/cleaning.md`.
-const DISK_GARBAGE_PERCENT: usize = 20;
 /// More merges than this would only queue up behind each other on the backups' disks.
 const MERGES_PENDING_MAX: usize = 4;
 /// A replay may go over 2% beyond the capacity. Tombstones can count on one part in this many of the
@@ -307,10 +305,10 @@ mod tests {
     #[test]
     fn the_tightest_of_three_bounds_limits_the_garbage_on_disk() {
         for (live, dead_keys, needed_tombstones, allowed) in [
-            (500_000, 0, 0, 100_000),
+            (500_000, 0, 0, 135_000),
             (1_000, 0, 0, 8_192),
             (500_000, 200_000, 0, 70_000),
-            (500_000, 0, 1_000, 100_000),
+            (500_000, 0, 1_000, 135_000),
             (500_000, 0, 271_666, 40_000),
         ] {
             let (mut it, mut merger) = (Fixture::new(), Merger::default());

@@ -411,8 +411,8 @@ impl Replication {
                 if backup.is_some_and(|it| it.is_disk_failed) {
                     return;
                 }
-                if let Some(backup) = backup.filter(|it| report.is_disk_low && !it.is_disk_low) {
-                    self.placement.note_disk_low(BackupId::of(backup), turn);
+                if let Some((backup, segments)) = backup.zip(report.last_room) {
+                    self.placement.note_last_room(backup, segments, turn);
                 }
                 // If the segment has gone bad in memory, every further attempt would fail too.
                 if matches!(report.outcome, CopyOutcome::CannotFetch)

@@ -46,6 +46,8 @@ pub struct Placement {
     /// Backups that have told this master of a nearly full disk. The map says so too, but later,
     /// and not at all without a coordinator.
     disk_low: Penalties<LogId>,
+    /// The free segments that such backups have reported, and until when that is believed.
+    last_room: BTreeMap<NodeId, (u64, Time)>,
     /// Since when some of them have lacked the room even for writes that only remove data.
     too_full_since: BTreeMap<NodeId, Time>,
     /// Those for which that has lasted, and which have lately said so.
@@ -102,6 +104,8 @@ struct Drawbacks {
     crowding: usize,
     is_too_full: bool,
     is_slow: bool,
+    /// Where all disks are nearly full, copies go to the emptiest. The last ones still need three that have room.
+    fullness: u64,
     /// See [`Homes::strangers`].
     strangers: usize,
 }
@@ -126,6 +130,7 @@ impl Placement {
             homes_due: None,
             is_giving: false,
             disk_low: Penalties::default(),
+            last_room: BTreeMap::new(),
             too_full_since: BTreeMap::new(),
             too_full: Penalties::default(),
             no_room: Penalties::default(),
@@ -283,6 +288,14 @@ impl Placement {
             .penalize(backup.incarnation, turn.now, self.timing.avoid_full_disk());
         if is_news || have_ended {
             self.follow_map(turn);
+        }
+    }
+
+    pub fn note_last_room(&mut self, member: &Member, segments: u64, turn: &Turn) {
+        let until = turn.now + self.timing.avoid_full_disk();
+        self.last_room.insert(member.id, (segments, until));
+        if !member.is_disk_low {
+            self.note_disk_low(BackupId::of(member), turn);
         }
     }
 
@@ -616,6 +629,11 @@ impl Placement {
                 crowding,
                 is_too_full: !is_copy && self.is_too_full(backup, turn.now),
                 is_slow: self.slow.is_avoided(&member.profile.machine, turn.now),
+                fullness: (self.last_room.get(&node))
+                    .filter(|it| {
+                        matches!(purpose, Use::Copy(_)) && !self.has_room() && turn.now < it.1
+                    })
+                    .map_or(0, |it| u64::MAX - it.0),
                 strangers: if place < preferred { 0 } else { strangers },
             };
             let is_better = best.is_none_or(|(_, best)| drawbacks < best);

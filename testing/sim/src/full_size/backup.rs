@@ -204,7 +204,7 @@ impl Backup {
             incarnation,
             stamp: self.stamp,
             outcome,
-            is_disk_low: false,
+            last_room: None,
         })
     }
 

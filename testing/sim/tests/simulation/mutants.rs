@@ -370,15 +370,18 @@ fn script(mutant: Mutant) -> Option<Script> {
         NoRoomIsAFailure => {
             return Some((
                 dead_logs::setup,
-                dead_logs::copies_outlast_the_delay_of_repairs,
+                dead_logs::one_disk_is_fullest_while_copies_are_refused,
             ));
         }
         RepairsTakeTheReserve => {
-            return Some((dead_logs::eight_nodes, dead_logs::nodes_are_lost_one_by_one));
+            return Some((
+                dead_logs::eight_nodes,
+                dead_logs::node_is_lost_on_fuller_disks,
+            ));
         }
         NoRoomForRepairs => {
             return Some((
-                dead_logs::eight_nodes,
+                dead_logs::setup,
                 dead_logs::one_node_is_lost_and_another_crashes,
             ));
         }
