@@ -4,16 +4,30 @@
 //! jumps down: a log that is over its target, after deletions or a recovery, may add half of what each merge frees.
 //! See `journal/cleaning.md`.
 
-/// Merging starts when the garbage on disk is this share of the live entries. It is as much as keeps a large log within
-/// 1.3 times those, since fuller segments cost far more to clean. See `journal/bytes-written.md`.
-pub(crate) const DISK_GARBAGE_PERCENT: usize = 27;
-/// Writes wait when the merges are behind by this share of the live entries, and by so many segments.
-const LAG_PERCENT: usize = 2;
-const LAG_SEGMENTS: usize = 8;
+/// The log stays within this share beyond its live entries.
+const GARBAGE_PERCENT: usize = 30;
+/// Writes wait a little earlier, since a record and some merges end after the bound is met.
+const OVERSHOOT_SEGMENTS: usize = 4;
+/// Merging starts earlier still, by the garbage of the merges that may be waiting for their copies.
+const LAG_SEGMENTS: usize = 12;
 /// A small log needs this much for its merges to overlap.
 const GARBAGE_SEGMENTS: usize = 16;
 /// However slow the copies are, writes may add a segment in this time.
 const TRICKLE_MS: u64 = 2000;
+
+fn garbage_max(live: usize, segment_bytes: usize) -> usize {
+    let percent = live / 100;
+    GARBAGE_PERCENT * percent - (OVERSHOOT_SEGMENTS * segment_bytes).clamp(percent, 2 * percent)
+}
+
+/// The garbage at which merging starts: from 20% of the live entries in a small log, to 27% in a large one. It is as much
+/// as the bound allows, since fuller segments cost far more to clean. See `journal/bytes-written.md`.
+#[inline]
+pub(crate) fn garbage_allowed(live: usize, segment_bytes: usize) -> usize {
+    let percent = live / 100;
+    garbage_max(live, segment_bytes)
+        - (LAG_SEGMENTS * segment_bytes).clamp(2 * percent, 8 * percent)
+}
 
 pub(crate) struct DiskBound {
     segment_bytes: usize,
@@ -49,9 +63,8 @@ impl DiskBound {
     /// The log has `bytes` on disk. Waiting is of use only if it `awaits_copies`.
     #[inline]
     pub fn review(&mut self, (bytes, live): (usize, usize), awaits_copies: bool, now_ms: u64) {
-        let lag = (live / 100 * LAG_PERCENT).max(LAG_SEGMENTS * self.segment_bytes);
         let garbage =
-            (live / 100 * DISK_GARBAGE_PERCENT + lag).max(GARBAGE_SEGMENTS * self.segment_bytes);
+            garbage_max(live, self.segment_bytes).max(GARBAGE_SEGMENTS * self.segment_bytes);
         self.target_bytes = live + garbage;
         let elapsed = now_ms.saturating_sub(std::mem::replace(&mut self.reviewed_ms, now_ms));
         if self.is_lifted || !awaits_copies {
@@ -79,6 +92,13 @@ mod tests {
         let mut bound = DiskBound::new(1000);
         bound.review((bytes, live), false, 0);
         bound
+    }
+
+    #[test]
+    fn the_larger_a_log_the_later_its_merges_start() {
+        let percents =
+            [50, 150, 300, 600, 7500].map(|it| garbage_allowed(it * 1000, 1000) / (it * 10));
+        assert_eq!(percents, [20, 20, 24, 27, 27]);
     }
 
     #[test]

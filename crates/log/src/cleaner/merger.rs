@@ -2,7 +2,7 @@
 
 use super::Candidates;
 use super::merge::{Merge, Progress};
-use crate::disk_bound::DISK_GARBAGE_PERCENT;
+use crate::disk_bound::garbage_allowed;
 use crate::disk_log::DiskLog;
 use crate::memory::{Backpressure, Memory};
 use crate::store::{BufferId, Buffers, Handle, SlotGroup, Stage, Store};
@@ -119,7 +119,7 @@ impl Merger {
         is_last_resort: bool,
     ) -> Backlog {
         let garbage = disk_log.garbage_bytes(memory);
-        let share = memory.store.entry_bytes / 100 * DISK_GARBAGE_PERCENT;
+        let share = garbage_allowed(memory.store.entry_bytes, memory.limits.segment_bytes);
         let mut allowed = share.max(2 * memory.limits.segment_bytes);
         if Mutant::NoDiskCleaning.is_on() {
             allowed = usize::MAX;
@@ -305,10 +305,10 @@ mod tests {
     #[test]
     fn the_tightest_of_three_bounds_limits_the_garbage_on_disk() {
         for (live, dead_keys, needed_tombstones, allowed) in [
-            (500_000, 0, 0, 135_000),
+            (500_000, 0, 0, 100_000),
             (1_000, 0, 0, 8_192),
             (500_000, 200_000, 0, 70_000),
-            (500_000, 0, 1_000, 135_000),
+            (500_000, 0, 1_000, 100_000),
             (500_000, 0, 271_666, 40_000),
         ] {
             let (mut it, mut merger) = (Fixture::new(), Merger::default());
