@@ -71,7 +71,27 @@ These are single runs of real processes, with a development build on four cores 
 | a log of 190 MB is gone after, with the delay of 15 s | 42 to 48 s | 20.6 and 18.9 s, while the median write goes from 5.9 to 8.5 ms, and from 4.2 to 6.2 |
 
 The aim for the last row was 20 s. The run that missed it had twice as much other load beside it, and a quiet machine has not been tried. A cluster of 88878fe3 also rolled under load, with crashes among the mixed builds, and every key was right.
-1,000 ordinary seeds, 1,000 quiet ones and 300 wide quiet ones passed. The manual's rule for disks has not been tried again on separate machines.
+1,000 ordinary seeds, 1,000 quiet ones and 300 wide quiet ones passed.
+
+All scripts were run again after [the later fixes](bugs/repairs-on-filled-disks.md), once each, on three cores of a machine that was overloaded fourfold. All behaved.
+
+| script | result |
+|---|---|
+| `crashes_wedge_the_disks`, and at twice the size | no dead log stays after 18 and 28 crashes |
+| `crash_fills_sized_disks`, for two nodes and for a zone; `dead_logs_fill_disks` | no write is refused |
+| `writes_wait_for_replayed_garbage`, also at 90% full and at the brief's rate | no write waits over 0.1 s |
+| 24 crashes with lulls | at most 68%, and all logs are freed 21 s after the last |
+| five restarts of everything on disks that are 61% full | at most 80%, and all logs are freed in 14 s |
+
+The time until a log is gone was then taken on an otherwise idle virtual machine, in alternate runs. The host withheld its processors during the first of 88878fe3.
+
+| | 88878fe3 | 1de159da |
+|---|---|---|
+| a log of 190 MB is gone after, s | 80.5, 42.9, 52.1 | 17.9, 17.8, 18.3 |
+| the median write before the death, ms | 9.6, 1.3, 1.3 | 1.8, 1.6, 1.6 |
+| the same from the end of the delay on | 9.2, 1.7, 1.6 | 2.4, 2.5, 2.5 |
+
+On 24 rented machines at the customer's load, files took 3.7 times the live entries, and 4.5 with a fault every 16 s. That was 1ab5973c.
 
 ## The cost
 

@@ -226,7 +226,9 @@ pub fn one_of_two_logs_cannot_be_replayed(world: &mut World) {
 
 /// Clients write until they are refused, which they are only when the disks are nearly full.
 fn fill_disks(world: &mut World) {
-    give_room(world, world.nodes(), 170);
+    give_room(world, world.nodes(), 260);
+    world.run_for(SECOND * 4);
+    assert!(world.observer.map.up().all(|it| !it.is_disk_low));
     grow_until_refused(world).expect("the disks fill before the memory does");
 }
 
@@ -253,8 +255,8 @@ fn repairs_that_are_put_off_stop_neither_deletes_nor_the_copies_of_a_dead_log() 
 }
 
 fn copies_outlast_the_delay_of_repairs(world: &mut World) {
-    fill_disks(world);
     give_room(world, world.nodes(), 90);
+    world.run_for(SECOND * 4);
     let is_fetch = |it: &Packet| matches!(&it.message, Message::Master(ToMaster::Fetch(it)) if it.purpose == Purpose::Replayed);
     world.obstruct(Fate::Lost, FOREVER, is_fetch);
     world.kill(0);
