@@ -1,9 +1,13 @@
 //! The simulator has the asker's safety under faults. These are its corners, and its pace.
 
-use super::pace::{Load, Pace, Setback, Step};
+use super::departures::Departures;
+use super::pace::{Pace, Setback, Step};
 use super::*;
 use scatterback_protocol::message::encode;
-use scatterback_protocol::witness::{Consent, Datagram, Key, Names, Ruling, Slip};
+use scatterback_protocol::witness::{
+    Consent, Key, Names, Ruling, SLIP_BYTES, SLIPS_MAX, Signed, Slip,
+};
+use std::collections::VecDeque;
 
 const MS: Duration = Duration::from_millis(1);
 const SECRET: Key = Key([7; 16]);
@@ -54,7 +58,7 @@ impl Rig {
     }
 
     /// Returns its own commands, and its questions.
-    fn send(&mut self, commands: usize) -> (String, Vec<Datagram>) {
+    fn send(&mut self, commands: usize) -> (String, Vec<Signed>) {
         let (mut wire, pass_for) = (Vec::new(), |it: Witness| {
             Some(SECRET.pass(it.incarnation, 1))
         });
@@ -75,7 +79,7 @@ impl Rig {
         self.asker.hear_master(self.now, Some(&encode(&ruling)));
     }
 
-    fn answer(&mut self, questions: &[Datagram], reading: u64) {
+    fn answer(&mut self, questions: &[Signed], reading: u64) {
         for question in questions {
             let answer = SECRET.answer(question, Time(reading), |_, _| true);
             self.asker.hear_witness(self.now, &answer.unwrap());
@@ -88,7 +92,7 @@ impl Rig {
     }
 
     /// A read is sent, and is answered at once.
-    fn read(&mut self, reply: u8) -> Vec<Datagram> {
+    fn read(&mut self, reply: u8) -> Vec<Signed> {
         let (_, questions) = self.send(1);
         self.rule(consent(reply.into()));
         self.hold(reply, 1);
@@ -101,17 +105,52 @@ impl Rig {
 }
 
 #[test]
-fn replies_leave_in_their_order_when_their_own_rounds_have_ended() {
+fn replies_leave_in_their_order_when_their_own_questions_or_later_ones_are_answered() {
     let mut rig = Rig::new();
-    let (first, second) = (rig.read(1), rig.read(2));
-    assert_eq!(rig.send(100).0, "");
-    rig.hold(3, 1);
-    rig.answer(&second, READING);
-    rig.answer(&[first[0], first[1], first[1]], READING);
+    let [first, second, third] = [1, 2, 3].map(|it| rig.read(it));
+    assert_eq!(rig.send(2000).0, "");
+    rig.hold(4, 1);
+    rig.answer(&[first[0], first[1], first[1], third[1]], READING);
     assert_eq!(rig.released(), []);
-    rig.answer(&first, READING);
-    assert_eq!(rig.released(), [1, 2, 3].map(|it| (it, Fate::Holds)));
-    assert!(rig.asker.lets_pass(99) && rig.asker.due() == Time::NEVER);
+    rig.answer(&second[2..], READING);
+    assert_eq!(rig.released(), [(1, Fate::Holds)]);
+    rig.answer(&[first, second].concat(), READING);
+    assert_eq!(rig.released(), [(2, Fate::Holds)]);
+    rig.answer(&third, READING);
+    assert_eq!(rig.released(), [3, 4].map(|it| (it, Fate::Holds)));
+    assert!(rig.asker.lets_pass(1999) && rig.asker.due() == Time::NEVER);
+}
+
+#[test]
+fn a_later_answer_says_nothing_of_another_logs_replies() {
+    let mut rig = Rig::new();
+    rig.read(1);
+    rig.send(1);
+    rig.rule(names(2));
+    rig.hold(2, 1);
+    let questions = rig.read(3);
+    rig.answer(&questions, READING);
+    assert_eq!(rig.released(), []);
+}
+
+#[test]
+fn a_change_of_head_begins_no_rest_however_many_rounds_meet_it() {
+    let mut rig = Rig::new();
+    (0..500).for_each(|_| drop(rig.send(1)));
+    for round in 0..500 {
+        rig.rule(if round < 250 { Ruling::Later } else { names(2) });
+        assert!(rig.asker.lets_pass(1));
+    }
+    assert_eq!(rig.send(1).0, "WITNESS 1 2 11 12 13");
+}
+
+#[test]
+fn witnesses_have_a_round_trip_longer_on_a_long_link() {
+    let mut rig = Rig::new();
+    rig.send(1);
+    rig.now = rig.now + MS * 7;
+    rig.rule(consent(1));
+    assert_eq!(rig.asker.due(), rig.now + MS * 8);
 }
 
 #[test]
@@ -220,7 +259,7 @@ fn replies_are_void_behind_a_ruling_that_is_not_understood_and_when_they_pile_up
 
     let mut rig = Rig::new();
     rig.read(1);
-    rig.send(100);
+    rig.send(2000);
     rig.hold(2, 2 << 20);
     assert_eq!(rig.released(), []);
     rig.hold(3, 1);
@@ -228,6 +267,7 @@ fn replies_are_void_behind_a_ruling_that_is_not_understood_and_when_they_pile_up
         rig.released(),
         [(1, Fate::Void), (2, Fate::Holds), (3, Fate::Holds)]
     );
+    assert_eq!(rig.send(1).0, "", "the repeat would fare the same");
 }
 
 /// A batch is sent every 100 µs for a minute. Returns how many were left to witnesses, and how many of those were late.
@@ -267,33 +307,62 @@ fn a_limit_on_datagrams_delays_few_reads_and_a_rare_loss_or_a_past_outage_does_n
     assert!(asked > 450_000 && late <= 4, "{asked}, {late}");
 }
 
-#[test]
-fn the_load_is_high_while_requests_come_several_at_a_time_and_does_not_flap() {
-    let load = Load::default();
-    let run = |sizes: &[u32]| {
-        let send = |&size: &u32| {
-            (0..size).for_each(|_| drop(load.note_request(true)));
-            load.note_send(Time(0));
-            load.is_high()
-        };
-        Vec::from_iter(sizes.iter().cycle().take(1000).map(send))
-    };
-    let one_deep_pipeline = [&[1; 19][..], &[1000]].concat();
-    assert!(!run(&one_deep_pipeline).contains(&true) && !run(&[1, 3]).contains(&true));
-    assert!(run(&[8, 0, 0])[100] && !run(&[1, 3]).contains(&false));
-    assert!(!run(&[1])[100]);
+/// Reads go to 24 masters in turn, one in each `gap`, over a link of 8 ms. Returns the datagrams for each 100 reads,
+/// and the longest that a question has waited.
+fn departed(gap: Duration, slips_max: usize) -> (u32, Duration) {
+    const READS: u32 = 20_000;
+    let (mut departures, mut away) = (Departures::default(), VecDeque::<(Time, Slip)>::new());
+    let (mut datagrams, mut longest, mut unsent) = (0, Duration::ZERO, HashMap::new());
+    for round in 0..READS {
+        let (now, connection) = (Time(0) + gap * round, u64::from(round % 24));
+        while let Some((at, slip)) = away.pop_front_if(|it| it.0 <= now) {
+            departures.note_answer(at, slip);
+        }
+        for witness in (1..=3).map(|it| (connection + it) % 24) {
+            let slip = Slip {
+                pass: 1,
+                connection,
+                round: round.into(),
+                log: LogId(connection),
+                incarnation: LogId(witness),
+                reading: None,
+            };
+            departures.add(([10, 0, 0, witness as u8], 1).into(), slip.signed(SECRET));
+            unsent.entry((connection, witness)).or_insert((now, 0)).1 = slip.round;
+        }
+        if departures.due() <= now {
+            departures.depart(now, slips_max, |to, datagram| {
+                assert!(datagram.len() <= slips_max * SLIP_BYTES);
+                datagrams += u32::from(round >= READS / 2);
+                for slip in datagram.chunks(SLIP_BYTES).flat_map(Slip::unchecked) {
+                    let witness = slip.incarnation.0;
+                    let (since, last) = unsent.remove(&(slip.connection, witness)).unwrap();
+                    assert_eq!(
+                        (to, slip.round),
+                        (([10, 0, 0, witness as u8], 1).into(), last)
+                    );
+                    longest = longest.max(now - since);
+                    away.push_back((now + MS * 8, slip));
+                }
+            });
+            assert!(unsent.is_empty());
+        }
+    }
+    (datagrams * 200 / READS, longest)
 }
 
 #[test]
-fn the_load_is_high_while_several_reads_are_under_way_only_if_asking_takes_much_of_the_time() {
-    for (others, gap_us, is_high) in [(3, 50, true), (3, 200, false), (0, 30, false)] {
-        let load = Load::default();
-        let _others = Vec::from_iter((0..others).map(|_| load.note_request(true)));
-        for now in (0..1000).map(|it| Time(it * gap_us * 1000)) {
-            let _read = load.note_request(true);
-            load.note_send(now);
-            load.note_cost(Duration::from_micros(20));
-        }
-        assert_eq!(load.is_high(), is_high, "{others} others, {gap_us} µs");
+fn the_more_reads_there_are_the_fewer_datagrams_each_takes() {
+    assert_eq!(departed(MS * 2, SLIPS_MAX), (300, Duration::ZERO));
+    for (gap, slips_max, most) in [
+        (MS / 10, SLIPS_MAX, 120),
+        (MS / 100, SLIPS_MAX, 12),
+        (MS / 100, 1, 36),
+    ] {
+        let (datagrams, longest) = departed(gap, slips_max);
+        assert!(
+            datagrams <= most && longest <= MS * 2,
+            "{datagrams}, {longest:?}"
+        );
     }
 }
