@@ -20,6 +20,9 @@ const NODES_PER_CORE_MAX: usize = 8;
 /// they yield, naps did harm.
 const NAPPING_NODES_MIN: usize = 64;
 const NAP_PER_NODE_US: usize = 200;
+/// More nodes than this poll only if each has two cores. Otherwise they leave none idle for their disks' workers, a proxy
+/// or a recovery (journal/budget-of-cores.md).
+const POLLING_ON_ONE_CORE_MAX: usize = 8;
 
 const STORE_MEMBERS: usize = 5;
 const ELECTION_TIMEOUT_MIN: Duration = Duration::from_millis(150);
@@ -100,7 +103,8 @@ impl Plan<'_> {
         // A node cannot tell that it shares its cores with others.
         let share = (cores / settings.nodes).max(1);
         node.flag("cores", share);
-        if share * settings.nodes > Cores::of_this_process().count {
+        let leaves_no_room = share == 1 && settings.nodes > POLLING_ON_ONE_CORE_MAX;
+        if leaves_no_room || share * settings.nodes > Cores::of_this_process().count {
             node.flag("spin", "off");
         }
         if settings.nodes >= NAPPING_NODES_MIN

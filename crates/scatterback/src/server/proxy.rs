@@ -27,6 +27,8 @@ use tokio::task::{spawn_local, yield_now};
 const BACKLOG: u32 = 4096;
 /// Beside a longer read, waking up takes little time.
 const READ_SPIN_MAX: Duration = Duration::from_micros(300);
+/// A polling thread's other tasks run between its looks, and should not wait for a system call at each.
+const GIVE_WAY_INTERVAL: Duration = Duration::from_micros(100);
 /// By default. Each thread has links of its own to the nodes, which then read smaller batches.
 const THREADS_MAX: usize = 4;
 
@@ -191,9 +193,13 @@ async fn stay_awake(proxy: Rc<Proxy>) {
         let poll = async {
             let for_read = || proxy.awaits_read() && clock::now() < began + READ_SPIN_MAX;
             let may_spin_for_read = for_read() && spin::has_core(began);
+            let mut gives_way_at = began + GIVE_WAY_INTERVAL;
             while clock::now() < until || may_spin_for_read && for_read() {
                 yield_now().await;
-                spin::give_way();
+                if clock::now() >= gives_way_at {
+                    spin::give_way();
+                    gives_way_at = clock::now() + GIVE_WAY_INTERVAL;
+                }
             }
         };
         tokio::select! {
