@@ -2,7 +2,7 @@
 
 **Summary.** A thread used to poll only while some cores looked idle. But polling is what fills them, so under a steady load all threads slept for 200 ms, polled for 200 ms, and so on.
 Now a node's budget of cores decides which threads it has, and a busy thread polls unless it measures that others keep taking its core.
-At the customer's load, a stock client's median read fell from 164–197 µs to 118–126. **Every aim is still missed, and a node takes one core more.** No thread was deleted, since each proved to earn its place.
+At the customer's load, a stock client's median read fell from 164–197 µs to 118–126. **Every aim is still missed, and a node takes one core more.** No thread was deleted: each that we could test earned its place.
 **The costs are not settled:** several came out worse, in runs that compared a slower kind of build with a release.
 
 ## The table
@@ -62,7 +62,7 @@ With one port thread, none of these moved the median from 152–156: a core of i
 ## What stands in the way
 
 - **Three cores.** With only two threads polling, a node still takes 3.3, and its reads and writes are half as slow again. The aims for time and for cores exclude each other in this design.
-- **The median.** With no writes at all and one port thread, it was 102. In a profile on a busy machine, three quarters of a port thread's time was in the kernel, and no function of ours had 3%. We have no trace of four masters on a quiet host: two met starved ones, and our script lost the third.
+- **The median.** With no writes at all and one port thread, it was 102. In a profile on a busy machine, three quarters of a port thread's time was in the kernel, and no function of ours had over 3%. We have no trace of four masters on a quiet host: one met a starved host, and our script lost the other.
 - **The p99.** One of the four clients shares its core with the disk's interrupts, which Valkey's and the floor's clients never feel ([as before](replication-thread.md#stalls-that-were-not-the-servers)). In a trace on a busy machine, with the only client on that core, 93% of the slowest reads were late before they were sent. Without writes the p99 was 280. That is a lead, and no proof.
 - **Writes.** In that trace, the batch before, the write and the sync took 973 of 1,543 µs, and the hand-offs between our threads and nodes about 210. Four backups share one disk here, and each write waits for the slowest of three.
 
@@ -89,5 +89,5 @@ An idle node took 2.4 and 2.3% of a core before, and 2.4 and 2.5% after, with eq
 
 ## What went wrong
 
-Two of our three series on the quiet machine met a starved host, where even Valkey's median was 11 ms. Nodes with five pollers then fell up to 0.7 s behind. A rest may not help there, since only time lost in a yield counts.
-We guessed that the answering thread and the serving thread's polling could go, and that pollers suffered from sharing cores with the kernel's workers. The figures above bore out none of that.
+Two of our three visits to the idle machine met a starved host. In the first, even Valkey's median was 11 ms. Nodes with five pollers then fell up to 0.7 s behind. A rest may not help there, since only time lost in a yield counts.
+We guessed that the serving thread's polling could go, and that pollers suffered from sharing cores with the kernel's workers. The figures above bore out neither.
