@@ -108,6 +108,8 @@ pub enum Stage {
         until: Time,
         ticket: u64,
     },
+    /// It waits for the messages that were confirmed before it.
+    Unsubscribing(crate::pubsub::Wait),
 }
 
 /// What stays the same for as long as a connection is open.

@@ -2,7 +2,7 @@
 
 use crate::door::Door;
 use crate::hold::{self, Policy, Waker};
-use crate::input::{Input, WINDOW_BYTES};
+use crate::input::{ARRIVAL_GRAIN, Input, WINDOW_BYTES};
 use crate::latency::Latencies;
 use crate::output::Output;
 use crate::retries::{Draft, Overtaken, Print, Retries};
@@ -27,6 +27,7 @@ use scatterback_protocol::door::{FULL_BYTES, Prospect, Read, Search, Sighting, S
 use scatterback_protocol::stamp::GRACE;
 use scatterback_protocol::takeover::Fetch;
 use scatterback_protocol::{Clock, Slot, Time};
+use scatterback_pubsub::Wait;
 use scatterback_resp::parser::{Parsed, Parser};
 
 const NOT_JOINED: &str = "TRYAGAIN this node has not joined the cluster; after a power cut, an operator must run `scatterback confirm-disks`";
@@ -696,6 +697,19 @@ impl Connection {
             (cause, &self.session.front.stage)
         {
             return Some(*until);
+        }
+        if let (Cause::Announcing, Stage::Unsubscribing(wait)) =
+            (cause, &mut self.session.front.stage)
+        {
+            // One roll call serves all of a pipeline. That has its own limit.
+            if let Wait::Others(by) = wait {
+                let arrived = self.input.waiting(now) + ARRIVAL_GRAIN;
+                if arrived < *by {
+                    *by = arrived;
+                    return Some(now);
+                }
+            }
+            return Some(now + hold::HOLD_MAX);
         }
         // The logins on a proxy's link are those of many clients, and wait together.
         if cause == Cause::Guessing && !self.session.no_hold {

@@ -25,7 +25,7 @@ const PREVIEW_REQUESTS: usize = 16;
 /// A longer request is not parsed twice for the sake of prefetching.
 const LONE_BYTES_MAX: usize = 4 << 10;
 /// Arrivals closer together than this are noted as one.
-const ARRIVAL_GRAIN: Duration = Duration::from_millis(5);
+pub const ARRIVAL_GRAIN: Duration = Duration::from_millis(5);
 
 #[derive(Default)]
 pub struct Input {

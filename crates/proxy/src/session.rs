@@ -466,8 +466,9 @@ impl Session {
         let is_subscriber = !origin.caller.resp3 && !self.subscriptions.is_empty();
         let reply = match (name, &args[1..]) {
             ("quit", _) => {
+                let has_left = Box::pin(self.subscriptions.reset(&self.proxy.hub)).await;
                 self.client.ending.set();
-                OK.to_vec()
+                if has_left { OK.to_vec() } else { Vec::new() }
             }
             ("reset", _) => Box::pin(self.reset()).await,
             ("ping", [] | [_]) if is_subscriber => replies::build(false, |reply| {
@@ -880,7 +881,9 @@ impl Session {
         self.output().until(Output::is_all_answered).await;
         self.unwatch();
         self.transaction = None;
-        self.subscriptions.reset(&self.proxy.hub).await;
+        if !self.subscriptions.reset(&self.proxy.hub).await {
+            return Vec::new();
+        }
         self.identity = Identity::new(&self.proxy.cluster, &self.client);
         self.requests_as_unauthenticated = 0;
         self.authenticate_by = Instant::now() + UNAUTHENTICATED_TIMEOUT;

@@ -2,6 +2,7 @@
 
 use super::peers::{Peers, Route};
 use super::publication::{Publication, Stamp};
+use super::roll_call::Rounds;
 use super::{PubSub, QUEUED_BYTES_MAX};
 use bytes::Bytes;
 use scatterback_probes::{Mark, Mutant};
@@ -14,6 +15,15 @@ const RECEIVED_BYTES_MAX: usize = QUEUED_BYTES_MAX + (16 << 20);
 
 /// So many questions may wait for a lease.
 const EARLY_QUESTIONS_MAX: usize = 1024;
+
+fn present(caller: Party, round: u64, peers: &Peers) -> PubSubMessage {
+    PubSubMessage::Present {
+        caller: caller.log,
+        round,
+        by: peers.myself.log,
+        map_version: peers.map.version,
+    }
+}
 
 impl PubSub {
     pub fn handle(&mut self, sender: Addr, message: PubSubMessage, peers: &mut Peers) {
@@ -169,12 +179,17 @@ impl PubSub {
                 round,
                 demand,
             } if self.meets(caller, round, demand, peers) => {
-                return Some(PubSubMessage::Present {
-                    caller: caller.log,
-                    round,
-                    by: me.log,
-                    map_version: peers.map.version,
-                });
+                return Some(present(caller, round, peers));
+            }
+            PubSubMessage::RollCall {
+                caller,
+                round,
+                demand: Demand::Messages,
+            } if !self.members.has_lost(caller) => {
+                let key = (caller.log, Rounds::kind_of(round));
+                if self.callers.get(&key).is_some_and(|it| it.0 == round) {
+                    self.unanswered.insert(key, (route, caller, round));
+                }
             }
             PubSubMessage::Present {
                 caller,
@@ -182,8 +197,8 @@ impl PubSub {
                 by,
                 map_version,
             } if caller == me.log => {
-                let calls = [self.inbox.roll_call(), self.directory.roll_call()];
-                (calls.into_iter().flatten()).for_each(|it| it.hear(round, by, map_version));
+                let calls = self.inbox.roll_calls().chain(self.directory.roll_call());
+                calls.for_each(|it| it.hear(round, by, map_version));
             }
             _ => {}
         }
@@ -205,6 +220,22 @@ impl PubSub {
         !is_owed
     }
 
+    /// Answers the roll calls whose messages have arrived since, which would otherwise wait to be repeated.
+    pub(crate) fn answer_late(&mut self, peers: &mut Peers) {
+        if self.unanswered.is_empty() {
+            return;
+        }
+        let mut unanswered = std::mem::take(&mut self.unanswered);
+        unanswered.retain(|_, &mut (route, caller, round)| {
+            let is_met = self.meets(caller, round, Demand::Messages, peers);
+            if is_met {
+                peers.send(route, present(caller, round, peers));
+            }
+            !is_met
+        });
+        self.unanswered = unanswered;
+    }
+
     fn meets(&mut self, caller: Party, round: u64, demand: Demand, peers: &Peers) -> bool {
         match demand {
             // Nothing is kept for a dead node, so it would learn nothing true.
@@ -214,7 +245,8 @@ impl PubSub {
             }
             Demand::Messages => {
                 let called = (round, self.forwarder.next_number());
-                let first = self.callers.entry(caller.log).or_insert(called);
+                let first = self.callers.entry((caller.log, Rounds::kind_of(round)));
+                let first = first.or_insert(called);
                 if first.0 < round {
                     *first = called;
                 }

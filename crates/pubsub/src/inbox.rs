@@ -1,11 +1,12 @@
 //! The messages for this node's subscribers: which of them to take, and whether they are in order.
 
+use super::arrears::{Arrears, Wait};
 use super::counts::Counts;
 use super::lobby::Lobby;
 use super::order::Deliveries;
 use super::peers::{Members, Peers};
 use super::publication::{Publication, Stamp};
-use super::roll_call::RollCall;
+use super::roll_call::{RollCall, Rounds};
 use super::subscriptions::{Addressing, Delivery, Missed, Subscriptions};
 use bytes::Bytes;
 use scatterback_probes::{Mark, Mutant};
@@ -40,6 +41,12 @@ pub struct Inbox {
     /// Their connections must be closed before they are given another message.
     pub missed: Missed,
     catch_up: CatchUp,
+    pub arrears: Arrears,
+    rounds: Rounds,
+    /// How many messages have ever left the lobby.
+    appended: u64,
+    /// The least that requests wait for, as [`Wait::Lobby`] and as [`Wait::Inbox`].
+    awaited: [Option<u64>; 2],
 }
 
 /// From one incarnation.
@@ -88,6 +95,7 @@ impl Inbox {
     fn append(&mut self, publication: Publication) {
         self.bytes += publication.footprint();
         self.messages.push_back(publication);
+        self.appended += 1;
     }
 
     /// To be called when an offer has been taken or forgotten.
@@ -122,6 +130,7 @@ impl Inbox {
     pub fn note_death(&mut self, incarnation: LogId, now: Time) {
         let heard = self.heard.entry(incarnation).or_default();
         (heard.died_at, heard.counts) = (Some(now), Counts::default());
+        self.arrears.call_again();
         self.lobby.forget(|sender, _| sender == incarnation);
         self.admit();
         self.deaths.push_back(incarnation);
@@ -226,17 +235,52 @@ impl Inbox {
         *ticket <= self.catch_up.done
     }
 
-    pub fn take_progress(&mut self) -> bool {
-        std::mem::take(&mut self.catch_up.has_progress)
+    /// Takes a wait for confirmed messages as far as it can go now.
+    pub fn advance(&mut self, mut wait: Wait) -> Wait {
+        loop {
+            wait = match wait {
+                Wait::Others(by) => match self.arrears.have_arrived(by) {
+                    Some(true) => Wait::Lobby(self.lobby.ticket),
+                    Some(false) => Wait::InVain,
+                    None => return wait,
+                },
+                Wait::Lobby(ticket) if !self.lobby.holds(ticket) => Wait::Inbox(self.appended),
+                Wait::Inbox(count) if self.has_given(count) && self.missed.is_empty() => Wait::Over,
+                Wait::Lobby(mark) | Wait::Inbox(mark) => {
+                    let least = &mut self.awaited[usize::from(matches!(wait, Wait::Inbox(_)))];
+                    *least = Some(least.map_or(mark, |it| it.min(mark)));
+                    return wait;
+                }
+                Wait::Over | Wait::InVain => return wait,
+            }
+        }
     }
 
-    pub fn roll_call(&mut self) -> Option<&mut RollCall> {
-        self.catch_up.call.as_mut()
+    /// Whether the first so many messages have been given to all their subscribers.
+    fn has_given(&self, count: u64) -> bool {
+        let is_giving = self.addressing.is_some() || !self.deliveries.is_empty();
+        count + self.messages.len() as u64 + u64::from(is_giving) <= self.appended
+    }
+
+    pub fn take_progress(&mut self) -> bool {
+        let is_reached = self.awaited[0].is_some_and(|it| !self.lobby.holds(it))
+            || self.awaited[1].is_some_and(|it| self.has_given(it));
+        if is_reached {
+            self.awaited = [None; 2];
+        }
+        is_reached
+            | std::mem::take(&mut self.catch_up.has_progress)
+            | std::mem::take(&mut self.arrears.has_progress)
+    }
+
+    pub fn roll_calls(&mut self) -> impl Iterator<Item = &mut RollCall> {
+        (self.catch_up.call.as_mut().into_iter()).chain(self.arrears.roll_call())
     }
 
     /// Its subscribers are closed, and its next incarnation is another caller.
     pub fn begin_again(&mut self) {
         (self.catch_up.call, self.catch_up.ticket) = (None, None);
+        self.arrears.call_again();
         self.lobby.forget(|_, _| true);
         self.admit();
     }
@@ -248,6 +292,7 @@ impl Inbox {
         if before < self.messages.len() {
             wake = peers.now;
         }
+        wake = wake.min(self.arrears.poll(&mut self.rounds, members, peers));
         wake.min(self.call_the_roll(members, peers))
     }
 
@@ -264,7 +309,7 @@ impl Inbox {
         }
         let call = it.call.get_or_insert_with(|| {
             (it.begun, it.next_at) = (it.begun + 1, peers.now + peers.timing.resend());
-            RollCall::new(it.begun, Demand::Messages, members, peers)
+            RollCall::new(self.rounds.next(false), Demand::Messages, members, peers)
         });
         if let Some(wake) = call.poll(members, peers) {
             return wake;

@@ -25,6 +25,7 @@
 //! |---|---|
 //! | `subscriptions`, `inbox` | this node's subscribers, and the messages for them |
 //! | `lobby`, `order` | finding the messages that may have been overtaken, if their sender lives and if it is dead |
+//! | `arrears` | the confirmed messages that a subscriber has to get before it leaves |
 //! | `announcer` | telling other nodes of the subscribers |
 //! | `directory` | what other nodes have told this one |
 //! | `outbox` | what is published here, and the replies that wait for it |
@@ -36,6 +37,7 @@
 //! | `hearing` | what to do with each message from another node |
 
 mod announcer;
+mod arrears;
 mod census;
 mod counts;
 mod directory;
@@ -54,6 +56,7 @@ mod totals;
 mod witness;
 
 pub use announcer::Known;
+pub use arrears::Wait;
 pub use outbox::{Delivered, Publisher};
 pub use peers::Peers;
 pub use publication::{Publication, Stamp, Tally};
@@ -70,7 +73,7 @@ use peers::{Members, Route};
 use scatterback_log::Log;
 use scatterback_probes::Mutant;
 use scatterback_protocol::machine::ClientId;
-use scatterback_protocol::pubsub::PubSubMessage;
+use scatterback_protocol::pubsub::{Party, PubSubMessage};
 use scatterback_protocol::{ClusterId, LogId, Seq, Slot, Time};
 use std::collections::BTreeMap;
 use subscriptions::Missed;
@@ -100,8 +103,10 @@ pub struct PubSub {
     forwarder: Forwarder,
     witness: Witness,
     members: Members,
-    /// For each caller of the roll for messages: its round, and the number of the first message after its call.
-    callers: BTreeMap<LogId, (u64, u64)>,
+    /// For each caller of the roll for messages, and kind of call: its round, and the number of the first message after it.
+    callers: BTreeMap<(LogId, bool), (u64, u64)>,
+    /// The calls among those that could not be answered at once, with their rounds.
+    unanswered: BTreeMap<(LogId, bool), (Route, Party, u64)>,
 }
 
 impl PubSub {
@@ -209,8 +214,7 @@ impl PubSub {
     }
 
     pub fn has_missed(&self) -> bool {
-        let missed = &self.inbox.missed;
-        missed.has_all || missed.has_all_patterns || !missed.names.is_empty()
+        !self.inbox.missed.is_empty()
     }
 
     /// What has missed a message since the last call.
@@ -224,12 +228,18 @@ impl PubSub {
         self.inbox.has_caught_up(ticket) && !self.has_missed()
     }
 
+    /// Takes a wait for confirmed messages as far as it can go now. [`Self::take_progress`] says when to ask again.
+    pub fn advance(&mut self, wait: Wait) -> Wait {
+        self.inbox.advance(wait)
+    }
+
     /// This node has been declared dead, so nobody sends it messages, and its subscribers must be closed. The writes
     /// that unsaved messages tell of may never have happened, and the others could arrive after those that their
     /// publishers sent elsewhere since.
     pub fn abandon_log(&mut self) {
         self.forwarder = Forwarder::default();
         self.callers.clear();
+        self.unanswered.clear();
         self.outbox.begin_again();
         self.inbox.begin_again();
         self.announcer.begin_again();
@@ -294,6 +304,7 @@ impl PubSub {
             self.inbox.poll(members, peers),
             self.closes_at.unwrap_or(Time::NEVER),
         ];
+        self.answer_late(peers);
         let lacks_lease = self.lease_wanted_until <= peers.now;
         let needs_lease = was_used || self.forwarder.delivered_below < self.forwarder.next_number();
         if needs_lease {
@@ -335,10 +346,11 @@ impl PubSub {
         }
         for incarnation in std::mem::take(&mut self.members.deaths) {
             self.inbox.note_death(incarnation, peers.now);
-            self.callers.remove(&incarnation);
+            self.callers.retain(|it, _| it.0 != incarnation);
+            self.unanswered.retain(|it, _| it.0 != incarnation);
             self.witness.hurry(peers.now);
-            let calls = [self.inbox.roll_call(), self.directory.roll_call()];
-            (calls.into_iter().flatten()).for_each(|it| it.hurry(peers.now));
+            let calls = self.inbox.roll_calls().chain(self.directory.roll_call());
+            calls.for_each(|it| it.hurry(peers.now));
         }
     }
 }

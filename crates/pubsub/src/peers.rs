@@ -252,6 +252,15 @@ impl Members {
         self.living.values().copied()
     }
 
+    pub fn len(&self) -> usize {
+        self.living.len()
+    }
+
+    /// So many stand in for a silent receiver.
+    pub fn witnesses_needed(&self) -> usize {
+        WITNESSES.min(self.len().saturating_sub(2))
+    }
+
     pub fn fenced_at(&self) -> Time {
         self.fenced_at
     }

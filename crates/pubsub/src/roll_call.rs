@@ -1,7 +1,7 @@
 //! Asks every other living node until it has met a demand.
 //!
 //! That is work for each node of the cluster, so it follows only a change: a node has joined or been given slots,
-//! or a proxy has lost a feed.
+//! a proxy has lost a feed, or a subscriber leaves.
 
 use super::peers::{Members, Peers};
 use scatterback_probes::Mutant;
@@ -18,6 +18,22 @@ pub struct RollCall {
     map_version: u64,
     /// A node has died without an answer.
     pub has_casualty: bool,
+}
+
+/// Numbers the roll calls for messages, of which a node may have two under way.
+#[derive(Default)]
+pub struct Rounds(u64);
+
+impl Rounds {
+    pub fn next(&mut self, is_for_leaving: bool) -> u64 {
+        self.0 += 1;
+        2 * self.0 + u64::from(is_for_leaving)
+    }
+
+    /// Tells the two apart, by the round that a call has been sent with.
+    pub fn kind_of(round: u64) -> bool {
+        round & 2 != 0
+    }
 }
 
 impl RollCall {
@@ -39,6 +55,11 @@ impl RollCall {
         if round == self.round && self.silent.remove(&by).is_some() {
             self.map_version = self.map_version.max(map_version);
         }
+    }
+
+    /// How many have yet to answer.
+    pub fn silent(&self) -> usize {
+        self.silent.len()
     }
 
     /// Returns when to be called again, or None once all have answered or died.

@@ -390,7 +390,7 @@ impl Testimony {
         }
         self.witnesses.retain(|it| !members.has_lost(it.1));
         let needed = match peers.is_reliable() && !Mutant::NoWitnesses.is_on() {
-            true => WITNESSES.min(members.all().take(4).count().saturating_sub(2)),
+            true => members.witnesses_needed(),
             false => 0,
         };
         let informed = self.witnesses.iter().filter(|it| it.0 >= self.asked);

@@ -86,6 +86,12 @@ pub struct Delivery {
     publication: Publication,
 }
 
+impl Missed {
+    pub fn is_empty(&self) -> bool {
+        !self.has_all && !self.has_all_patterns && self.names.is_empty()
+    }
+}
+
 impl Subscribers {
     fn all(&self) -> impl Iterator<Item = ClientId> {
         self.direct.iter().chain(self.shares.keys()).copied()

@@ -314,7 +314,7 @@ macro_rules! with_table { ($reader:ident) => { $reader! {
         Data(session::accept) => read(1, Keys::None, "ASKING").switching(&[]),
         Server(auth::auth) => read(-2, Keys::None, "AUTH [user] password").switching(&[]).for_unauthenticated().is(&[LogsIn]),
         Server(client::client) => read(-2, Keys::None,
-            "CLIENT ID | GETNAME | SETNAME name | SETINFO attribute value | MAINT_NOTIFICATIONS ON|OFF | NO-HOLD ON|OFF | FORESEE command [arg ...] | SHARED ON|OFF | ORDERED ON|OFF [map-version] | SHARE NEW|JOIN [scope name id clients is-first ...] | CATCHUP | FENCE name generation log-id | WAITER name until-ns waited-ns [NOTICE] | VOUCH until-ns [name ...] | CLAIM ON|LIST|ZSET|OFF [key ...] | BELL ON|OFF [key ...] | CLOCK | ROLE [READ-ONLY] | INFO | LIST [filter ...] | KILL filter [filter ...] | UNBLOCK id [TIMEOUT | ERROR]")
+            "CLIENT ID | GETNAME | SETNAME name | SETINFO attribute value | MAINT_NOTIFICATIONS ON|OFF | NO-HOLD ON|OFF | FORESEE command [arg ...] | SHARED ON|OFF | ORDERED ON|OFF [map-version] | SHARE NEW|JOIN [scope name id clients is-first ...] | CATCHUP [CONFIRMED] | FENCE name generation log-id | WAITER name until-ns waited-ns [NOTICE] | VOUCH until-ns [name ...] | CLAIM ON|LIST|ZSET|OFF [key ...] | BELL ON|OFF [key ...] | CLOCK | ROLE [READ-ONLY] | INFO | LIST [filter ...] | KILL filter [filter ...] | UNBLOCK id [TIMEOUT | ERROR]")
             .doing(&[(Acts, &["kill", "unblock"])])
             .switching(&["clock", "cluster", "foresee", "getname", "help", "id", "info", "kill", "list", "no-evict", "no-touch", "pause", "setinfo", "setname", "unblock", "unpause"]),
         Data(session::echo) => read(2, Keys::None, "ECHO message").is(&[Constant]).doing(ASKS),

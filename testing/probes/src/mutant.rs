@@ -179,6 +179,8 @@ listed_enum! {
         NewFeedCountsAtOnce,
         /// Its messages are passed on before that (rule: feeds-overlap).
         NewFeedPassesOld,
+        /// A subscription ends although other nodes may have confirmed messages for it (rule: leaving-comes-last).
+        LeavingAsksNobody,
         /// `ONCE` runs a request again although it has a receipt.
         DuplicateRunsAgain,
         /// Receipts are dropped without raising the slot's expiry watermark.

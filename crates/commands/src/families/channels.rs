@@ -5,7 +5,7 @@ use crate::arguments::help;
 use crate::arguments::{Args, Keyword, integer};
 use crate::glob::Budget;
 use crate::outcome::{Cause, Outcome, SYNTAX, Stop, TOO_MUCH, error_from, refused, wrong_arity};
-use crate::pubsub::{Known, Publication, Scope, Share, Tally, TooMany, Total};
+use crate::pubsub::{Known, Publication, Scope, Share, Tally, TooMany, Total, Wait};
 use crate::request::{Call, Request};
 use crate::session::Stage;
 use crate::view::{LOOKUP_WORK, REQUEST_WORK_MAX, STEP_WORK};
@@ -360,6 +360,41 @@ pub fn catch_up(request: &mut Request) -> Outcome {
     }
 }
 
+/// `CLIENT CATCHUP CONFIRMED`, whose reply comes after the messages that were confirmed before it.
+pub fn catch_up_with_confirmed(request: &mut Request) -> Outcome {
+    if !await_confirmed(request)? {
+        return Err(refused("TRYAGAIN messages for this node may be held up"));
+    }
+    request.reply.integer(1);
+    Ok(())
+}
+
+/// For a request that ends subscriptions (rule: leaving-comes-last). If this returns false, the connection has been
+/// closed instead. A proxy asks for its clients, and has none left when it ends its own.
+pub fn may_leave(request: &mut Request) -> Outcome<bool> {
+    let has_none = request.session.subscribed.is_empty() || request.session.is_ordered;
+    let may_leave = has_none || await_confirmed(request)?;
+    request.session.quitting |= !may_leave;
+    Ok(may_leave)
+}
+
+/// Returns false if it has waited in vain.
+fn await_confirmed(request: &mut Request) -> Outcome<bool> {
+    let wait = match std::mem::take(&mut request.session.front.stage) {
+        Stage::Unsubscribing(wait) => wait,
+        _ if request.shared.feature_level < Some(FeatureLevel::RELEASE_0_6) => return Ok(true),
+        _ => Wait::Others(request.clock.now),
+    };
+    match request.shared.pubsub.advance(wait) {
+        Wait::Over => Ok(true),
+        Wait::InVain => Ok(false),
+        wait => {
+            request.session.front.stage = Stage::Unsubscribing(wait);
+            Err(Stop::Held(Slot::default(), Cause::Announcing))
+        }
+    }
+}
+
 fn begin_waiting(request: &mut Request) -> (Time, u64) {
     match std::mem::take(&mut request.session.front.stage) {
         Stage::Subscribing { until, ticket } => (until, ticket),
@@ -397,10 +432,12 @@ fn await_known<'n>(
 }
 
 fn remove(request: &mut Request, scope: Scope) -> Outcome {
-    let (names, session) = (&request.args[1..], &mut *request.session);
-    if names.len() > NAMES_PER_REQUEST_MAX {
+    if request.args[1..].len() > NAMES_PER_REQUEST_MAX {
         return Err(TOO_MUCH);
+    } else if !may_leave(request)? {
+        return Ok(());
     }
+    let (names, session) = (&request.args[1..], &mut *request.session);
     if names.is_empty() && session.subscribed.len(scope) == 0 {
         session
             .subscribed

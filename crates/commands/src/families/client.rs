@@ -157,6 +157,9 @@ pub fn client(request: &mut Request) -> Outcome {
             super::channels::share(request, mode.eq_ignore_ascii_case(b"join"), shares)?
         }
         ("catchup", []) => super::channels::catch_up(request)?,
+        ("catchup", [word]) if word.eq_ignore_ascii_case(b"confirmed") => {
+            super::channels::catch_up_with_confirmed(request)?
+        }
         ("fence", [name, generation, log]) => {
             let (name, generation) = (
                 checked_name(name).map_err(error)?.to_vec(),

@@ -1,6 +1,6 @@
 //! Commands about the connection.
 
-use super::{auth, transactions};
+use super::{auth, channels, transactions};
 use crate::arguments::{integer, parse_integer};
 use crate::outcome::{Outcome, SYNTAX, error, refused, wrong_arity};
 use crate::pubsub::Scope;
@@ -75,12 +75,17 @@ fn check_waiting(args: &[&[u8]]) -> Outcome {
 }
 
 pub fn quit(request: &mut Request) -> Outcome {
-    request.session.quitting = true;
-    request.reply.ok();
+    if channels::may_leave(request)? {
+        request.session.quitting = true;
+        request.reply.ok();
+    }
     Ok(())
 }
 
 pub fn reset(request: &mut Request) -> Outcome {
+    if !channels::may_leave(request)? {
+        return Ok(());
+    }
     transactions::end(request.session, request.shared);
     let (session, shared) = (&mut *request.session, &mut *request.shared);
     let names = Scope::ALL.map(|scope| session.subscribed.len(scope));

@@ -67,6 +67,8 @@ struct Topic {
     key: TopicKey,
     /// By client id.
     listeners: RefCell<BTreeMap<u64, Listener>>,
+    /// How many of those are leaving.
+    leaving: Cell<usize>,
     /// None while it is being made.
     state: watch::Sender<Option<Result<(), Error>>>,
 }
@@ -76,6 +78,8 @@ struct Listener {
     resp3: bool,
     /// Until its subscription is confirmed, the messages that are to follow that.
     early: Option<Vec<Share>>,
+    /// It is no longer counted, and only waits for the messages that are on their way.
+    is_leaving: bool,
 }
 
 /// One client's subscriptions.
@@ -239,6 +243,7 @@ impl Hub {
                 hub: self.clone(),
                 key: key.clone(),
                 listeners: RefCell::default(),
+                leaving: Cell::new(0),
                 state: watch::Sender::new(None),
             });
             (self.topics.borrow_mut()).insert(key, Rc::downgrade(&topic));
@@ -277,7 +282,7 @@ impl Hub {
                     continue;
                 };
                 feeds.add(&key, fastrand::u64(..));
-                feeds.set_clients(&key, topic.listeners.borrow().len() as u32);
+                feeds.set_clients(&key, topic.staying() as u32);
             }
             feeds.poll(now, driver) - now
         })
@@ -303,14 +308,8 @@ impl Hub {
         }
         let feeds_of = |key| Vec::from_iter(self.feeds.borrow().feeds_of(&key).map(|it| it.0));
         let mut uncounted = BTreeSet::from_iter(keys.map(feeds_of).filter(|it| !it.is_empty()));
-        while self.poll().is_zero() {
-            yield_now().await;
-        }
-        self.has_news.notify_one();
-        let ping = |id| {
-            let answer = (self.links.borrow().get(&id)?).ask(&[Command::keyless("PING")]);
-            Some(async move { (id, answer.await.is_ok()) })
-        };
+        self.tell_changes().await;
+        let ping = |id| self.ping(id);
         let asked = BTreeSet::from_iter(uncounted.iter().flatten().copied());
         let mut answers = FuturesUnordered::from_iter(asked.into_iter().filter_map(ping));
         let began = Instant::now();
@@ -321,6 +320,39 @@ impl Hub {
                 until = began + NODE_TIMEOUT;
             }
         }
+    }
+
+    /// Returns whether these topics have passed on the messages that were confirmed before the call
+    /// (rule: leaving-comes-last). One feed of each is enough.
+    async fn await_confirmed(self: &Rc<Hub>, mut keys: Vec<TopicKey>) -> bool {
+        let until = Instant::now() + self.cluster.timeout;
+        self.tell_changes().await;
+        let (mut asked, mut answers) = (BTreeSet::new(), FuturesUnordered::new());
+        while !keys.is_empty() {
+            // A topic may have changed its feeds meanwhile.
+            let sound = |key| Vec::from_iter(self.feeds.borrow().sound_feeds_of(key));
+            for id in keys.iter().flat_map(sound).filter(|&it| asked.insert(it)) {
+                self.drive(|feeds, driver, _| feeds.ask_for_confirmed(id, driver));
+                answers.extend(self.ping(id));
+            }
+            let Ok(Some((id, has_answered))) = timeout_at(until, answers.next()).await else {
+                return false;
+            };
+            keys.retain(|it| !(has_answered && self.feeds.borrow().has_shown_confirmed(id, it)));
+        }
+        true
+    }
+
+    async fn tell_changes(self: &Rc<Hub>) {
+        while self.poll().is_zero() {
+            yield_now().await;
+        }
+        self.has_news.notify_one();
+    }
+
+    fn ping(&self, id: FeedId) -> Option<impl Future<Output = (FeedId, bool)> + use<>> {
+        let answer = (self.links.borrow().get(&id)?).ask(&[Command::keyless("PING")]);
+        Some(async move { (id, answer.await.is_ok()) })
     }
 }
 
@@ -415,6 +447,7 @@ impl Outside<Option<UserId>> for Driver<'_> {
             News::Refused(error) => Some(Err(error)),
             // As at a node, a closed connection tells a subscriber that it may have missed messages.
             News::Lapsed => {
+                topic.leaving.set(0);
                 for listener in topic.listeners.take().into_values() {
                     listener.pipeline.host.output.client().ending.set();
                 }
@@ -429,7 +462,24 @@ impl Topic {
     fn uncounted_by(&self, node: Option<Node>) -> i64 {
         let own = self.hub.feeds.borrow().feeds_of(&self.key).next();
         let is_counted = node.is_none() || node == own.map(|it| it.1);
-        (self.listeners.borrow().len()).saturating_sub(is_counted.into()) as i64
+        self.staying().saturating_sub(is_counted.into()) as i64
+    }
+
+    fn staying(&self) -> usize {
+        self.listeners.borrow().len() - self.leaving.get()
+    }
+
+    fn has(&self, client: u64) -> bool {
+        self.listeners.borrow().contains_key(&client)
+    }
+
+    fn begin_leaving(&self, client: u64) {
+        if let Some(listener) = self.listeners.borrow_mut().get_mut(&client)
+            && !std::mem::replace(&mut listener.is_leaving, true)
+        {
+            self.leaving.update(|it| it + 1);
+            self.note_change();
+        }
     }
 
     fn note_change(&self) {
@@ -438,7 +488,10 @@ impl Topic {
     }
 
     fn remove_listener(&self, client: u64) {
-        self.listeners.borrow_mut().remove(&client);
+        let listener = self.listeners.borrow_mut().remove(&client);
+        if listener.is_some_and(|it| it.is_leaving) {
+            self.leaving.update(|it| it - 1);
+        }
         self.note_change();
     }
 }
@@ -517,9 +570,10 @@ impl Subscriptions {
                 pipeline: self.pipeline.clone(),
                 resp3: caller.resp3,
                 early: Some(Vec::new()),
+                is_leaving: false,
             };
             let had_it = self.topics.get(&name).map(|it| it.0.clone());
-            if (had_it.iter()).any(|it| !it.listeners.borrow().contains_key(&self.client.id)) {
+            if (had_it.iter()).any(|it| !it.has(self.client.id)) {
                 break;
             }
             self.shard_count += usize::from(name.0 == Family::Shard && had_it.is_none());
@@ -568,26 +622,47 @@ impl Subscriptions {
         if names.is_empty() {
             self.confirm(caller, (family, "unsubscribe"), None, self.count(family));
         }
-        let (mut left, mut counts) = (Vec::new(), Vec::new());
-        for name in &names {
-            if let Some((topic, _)) = self.topics.remove(&(family, name.clone())) {
+        let own = |name: &Vec<u8>| Some(self.topics.get(&(family, name.clone()))?.0.clone());
+        if !self.leave(hub, names.iter().filter_map(own).collect()).await {
+            return;
+        }
+        for name in names {
+            let name = (family, name);
+            if let Some((topic, _)) = self.topics.remove(&name) {
                 self.shard_count -= usize::from(family == Family::Shard);
                 topic.remove_listener(self.client.id);
-                left.push(topic.key.clone());
             }
-            counts.push(self.count(family));
-        }
-        hub.await_counted(left.into_iter()).await;
-        for (name, count) in names.iter().zip(counts) {
-            self.confirm(caller, (family, "unsubscribe"), Some(name), count);
+            let count = self.count(family);
+            self.confirm(caller, (family, "unsubscribe"), Some(&name.1), count);
         }
     }
 
-    /// Ends them all, with no confirmations.
-    pub async fn reset(&mut self, hub: &Rc<Hub>) {
-        let keys = Vec::from_iter(self.topics.values().map(|it| it.0.key.clone()));
+    /// Ends them all, with no confirmations. Returns false if the client has been dismissed instead.
+    pub async fn reset(&mut self, hub: &Rc<Hub>) -> bool {
+        let topics = self.topics.values().map(|it| it.0.clone());
+        let has_left = self.leave(hub, topics.collect()).await;
         *self = Subscriptions::new(&self.client, &self.pipeline);
-        hub.await_counted(keys.into_iter()).await;
+        has_left
+    }
+
+    /// Returns when the client is no longer counted for these topics, and has their confirmed messages. If it may lack
+    /// some, it is dismissed, and this returns false.
+    async fn leave(&self, hub: &Rc<Hub>, topics: Vec<Rc<Topic>>) -> bool {
+        if topics.is_empty() {
+            return true;
+        }
+        topics.iter().for_each(|it| it.begin_leaving(self.client.id));
+        let keys = || topics.iter().map(|it| it.key.clone());
+        let (has_all, ()) = tokio::join!(
+            biased;
+            hub.await_confirmed(keys().collect()),
+            hub.await_counted(keys())
+        );
+        let has_all = has_all && topics.iter().all(|it| it.has(self.client.id));
+        if !has_all {
+            self.client.ending.set();
+        }
+        has_all
     }
 
     /// For a client that has changed its protocol.

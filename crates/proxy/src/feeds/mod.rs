@@ -83,11 +83,14 @@ struct Feed<U> {
     /// What it has been sent and has not answered, and the reply to the first so far.
     asked: VecDeque<Question<U>>,
     reply: Option<Result<(), Error>>,
+    /// Its node could not say, when it was last asked, that it had shown all confirmed messages.
+    is_behind: bool,
 }
 
 enum Question<U> {
     /// Nothing depends on the answer.
     Other,
+    Confirmed,
     /// Each with the number of its source.
     Subscribe(Vec<(Key<U>, u64)>),
     /// Each with the numbers of the source that is joining, and of the one on this feed.
@@ -157,6 +160,28 @@ impl<U: Copy + Ord> Feeds<U> {
         let sources = self.topics.get(key).into_iter().flat_map(|it| &it.sources);
         let taken = sources.filter(|it| !matches!(it.stage, Stage::Asked));
         taken.map(|it| (it.feed, self.feeds[&it.feed].node))
+    }
+
+    /// The feed is to answer nothing more until it has shown the messages that are confirmed by now
+    /// (rule: leaving-comes-last).
+    pub fn ask_for_confirmed(&mut self, id: FeedId, outside: &mut impl Outside<U>) {
+        let may_ask = self.map.level >= FeatureLevel::RELEASE_0_7.0;
+        if let Some(feed) = self.feeds.get_mut(&id).filter(|_| may_ask) {
+            let command = Command::keyless("CLIENT").arg("CATCHUP").arg("CONFIRMED");
+            feed.ask(id, Some(command), Question::Confirmed, outside);
+        }
+    }
+
+    /// Once it has answered that: whether those messages of the topic have been passed on.
+    pub fn has_shown_confirmed(&self, id: FeedId, key: &Key<U>) -> bool {
+        let mut sources = self.topics.get(key).into_iter().flat_map(|it| &it.sources);
+        sources.any(|it| it.feed == id && it.is_sound()) && !self.feeds[&id].is_behind
+    }
+
+    /// The feeds whose messages of the topic are passed on at once.
+    pub fn sound_feeds_of(&self, key: &Key<U>) -> impl Iterator<Item = FeedId> {
+        let sources = self.topics.get(key).into_iter().flat_map(|it| &it.sources);
+        sources.filter(|it| it.is_sound()).map(|it| it.feed)
     }
 
     /// How many nodes a live topic can lose without lapsing.
@@ -229,6 +254,7 @@ impl<U: Copy + Ord> Feeds<U> {
         let (node, reply) = (feed.node, feed.reply.take().unwrap_or(Ok(())));
         match feed.asked.pop_front() {
             None | Some(Question::Other) => {}
+            Some(Question::Confirmed) => feed.is_behind = reply.is_err(),
             Some(Question::Subscribe(topics)) => {
                 if reply.is_err() {
                     self.failures.insert(node, now);

@@ -110,6 +110,7 @@ impl<U: Copy + Ord> Feeds<U> {
                     sources: 0,
                     asked: VecDeque::new(),
                     reply: None,
+                    is_behind: false,
                 }
             });
             feed.sources += 1;

@@ -317,6 +317,7 @@ fn script(mutant: Mutant) -> Option<Script> {
         | ResentMessagesRepeat
         | ResentMessagesComeLate
         | OneFeed
+        | LeavingAsksNobody
         | NewFeedCountsAtOnce
         | NewFeedPassesOld => {
             return Some((
