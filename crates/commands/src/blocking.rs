@@ -8,7 +8,7 @@
 //! The close of a proxy's client does not show here. So its waiter gets an offer in place of an element. The Rust
 //! client asks for the same.
 
-use crate::arguments::Args;
+use crate::arguments::{Args, parse_integer};
 use crate::bells::Bells;
 use crate::claims::Claims;
 use crate::host::{Access, Host};
@@ -198,12 +198,15 @@ pub fn run<'a>(
     if let Some(door) = door.filter(|_| request.session.front.wait.is_none()) {
         (waiters.offers.hear(door, now).iter()).for_each(|key| waiters.offer(key));
     }
-    let finds_nothing = command.writes && is_all_set_aside(request, command, args, slot)?;
+    let (set_aside, finds_nothing) = match command.writes {
+        true => set_aside(request, command, args, slot)?,
+        false => Default::default(),
+    };
     let wait = request.session.front.wait.as_deref();
     let attempt = Attempt {
         may_block: wait.is_none_or(|wait| now < wait.until),
         ends_with_error: wait.is_some_and(|wait| wait.ends_with_error),
-        finds_nothing,
+        set_aside,
         is_resumed: wait.is_some() || proxied.is_some_and(|it| it.has_blocked),
         last_ids: wait.map_or(&[], |wait| {
             request.arena.alloc_slice_copy(&wait.blocked.last_ids)
@@ -267,13 +270,14 @@ pub fn run<'a>(
     outcome
 }
 
-/// Whether all that the command could take has been offered to others. If not, a proxy's waiter gets an offer.
-fn is_all_set_aside<'a>(
+/// The positions of the keys whose elements have been offered to others, and whether the command could take only from
+/// those. If it could take any, a proxy's waiter gets an offer.
+fn set_aside<'a>(
     request: &mut Request<'a>,
     command: &'static Command,
     args: Args<'a>,
     slot: Option<Slot>,
-) -> Outcome<bool> {
+) -> Outcome<(&'a [usize], bool)> {
     let (now, client) = (request.clock.now, request.session.origin.client);
     let (wait, offers) = (
         request.session.front.wait.as_deref(),
@@ -282,9 +286,11 @@ fn is_all_set_aside<'a>(
     let door = (wait.and_then(|it| it.door)).filter(|_| !Mutant::PopWithoutLook.is_on());
     // It must not time out on what may be set aside for a client that has gone.
     let must_see_all = wait.is_some_and(|it| it.until <= now && now <= it.since + GRACE);
-    let sees_all = offers.is_empty() || offers.has(client) || must_see_all;
+    let sees_all = offers.is_empty()
+        || must_see_all
+        || offers.has(client) && command.keys_in(args).nth(1).is_none();
     if door.is_none() && sees_all || request.session.front.job.is_some() {
-        return Ok(false);
+        return Ok((&[], false));
     }
     // This ends as if it had failed, so that nothing is written, or waits to be confirmed.
     let mut stocks = Vec::new();
@@ -297,7 +303,12 @@ fn is_all_set_aside<'a>(
         Err(stop) => return Err(stop),
     }
     let waiters = &mut request.shared.waiters;
-    let is_spare = |stock, door| sees_all || waiters.offers.leave_any(stock, door, now);
+    let is_spare = |stock, door| {
+        let offers = &waiters.offers;
+        sees_all || offers.is_for(client, stock) || offers.leave_enough(stock, door, now)
+    };
+    let others = stocks.iter().filter(|it| !is_spare(it, door));
+    let others = &*(request.arena).alloc_slice_copy(&Vec::from_iter(others.map(|it| it.position)));
     match (stocks.iter().find(|it| is_spare(it, door)), door) {
         (Some(stock), Some(door)) => {
             let since = waiters.offers.make(client, door, stock, now);
@@ -319,12 +330,12 @@ fn is_all_set_aside<'a>(
             let reading = request.shared.written.clocks.reading(now);
             Err(Stop::Refused(late(reading).into()))
         }
-        (Some(_), None) => Ok(false),
-        (None, _) if stocks.is_empty() => Ok(false),
+        (Some(_), None) => Ok((others, false)),
+        (None, _) if stocks.is_empty() => Ok((&[], false)),
         (None, _) => {
             let is_for_others = stocks.iter().any(|it| is_spare(it, None));
             waiters.pass_after(client, door.filter(|_| is_for_others));
-            Ok(true)
+            Ok((others, true))
         }
     }
 }
@@ -349,19 +360,23 @@ fn stocks_of<'a>(
         return deliveries::undelivered(call);
     };
     let moves = command.destination(args).is_some();
-    let mut stocks = Vec::new();
-    for key in command
-        .keys_in(args)
-        .take(if moves { 1 } else { usize::MAX })
-    {
+    let after_keys = (command.keys.positions_in(args).last()).and_then(|it| args.get(it + 1..));
+    let wanted = match after_keys {
+        Some([_, word, count]) if word.eq_ignore_ascii_case(b"count") => parse_integer(count),
+        _ => None,
+    };
+    let (mut stocks, keys) = (Vec::new(), command.keys_in(args).enumerate());
+    for (position, key) in keys.take(if moves { 1 } else { usize::MAX }) {
         let count = match Collection::open(&mut call.keys, key, of) {
             Err(Stop::Error(_)) => 0,
             collection => collection?.len(),
         };
         stocks.extend((count > 0).then_some(Stock {
             key,
+            position,
             group: None,
             count,
+            wanted: wanted.map_or(1, |it| it.max(1) as u64),
             owed: Owed::Element,
         }));
     }

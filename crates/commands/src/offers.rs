@@ -1,8 +1,8 @@
 //! The elements that are set aside for proxies' blocked clients (rule: waiters-pop-after-a-look).
 //!
 //! A node cannot see such a client close, so it pops nothing for one that has been waiting. It answers `-LATE`,
-//! which is an *offer*. The proxy looks at its client, and sends the request again. Meanwhile one element counts as
-//! taken for all other blocking commands, so that each keeps its turn.
+//! which is an *offer*. The proxy looks at its client, and sends the request again. Meanwhile as many elements as it
+//! asks for count as taken for all other blocking commands, so that each keeps its turn.
 //!
 //! An offer that is not taken up within [`GRACE`] *lapses*, and its proxy counts as silent until it is heard again.
 //! A silent proxy's offers keep elements only from its own waiters, or one element would wake them all.
@@ -30,6 +30,7 @@ pub struct Offers {
 struct Offer {
     key: Vec<u8>,
     source: u64,
+    wanted: u64,
     door: Door,
     /// When it was made, or when the first that its silent proxy has missed was.
     since: Time,
@@ -48,11 +49,18 @@ impl Offers {
         self.by_client.contains_key(&client)
     }
 
-    /// Whether some of it is set aside for nobody. For a waiter of a proxy, that proxy's lapsed offers count too.
-    pub fn leave_any(&self, stock: &Stock, door: Option<Door>, now: Time) -> bool {
+    /// Whether this is what the client has been offered.
+    pub fn is_for(&self, client: ClientId, stock: &Stock) -> bool {
+        (self.by_client.get(&client)).is_some_and(|it| it.source == source(stock))
+    }
+
+    /// Whether a command can take its fill, and still leave what is set aside. For a waiter of a proxy, that proxy's
+    /// lapsed offers count too.
+    pub fn leave_enough(&self, stock: &Stock, door: Option<Door>, now: Time) -> bool {
         let count = |door| (self.counts.get(&(source(stock), door)).copied()).unwrap_or(0);
         let silent = door.filter(|&it| self.silent_since(it).is_some_and(|at| now < at + TERM));
-        stock.count > count(None) + silent.map_or(0, |it| count(Some(it)))
+        let set_aside = count(None) + silent.map_or(0, |it| count(Some(it)));
+        set_aside == 0 || stock.count >= set_aside + wanted(stock)
     }
 
     /// Returns the time from which the client's claims count. Those of one silence end together, or the waits for
@@ -63,6 +71,7 @@ impl Offers {
         let offer = Offer {
             key: stock.key.to_vec(),
             source: source(stock),
+            wanted: wanted(stock),
             door,
             since: silent_since.unwrap_or(now),
             has_lapsed: silent_since.is_some(),
@@ -118,7 +127,7 @@ impl Offers {
     }
 
     fn insert(&mut self, client: ClientId, offer: Offer) {
-        *self.counts.entry(offer.counter()).or_default() += 1;
+        *self.counts.entry(offer.counter()).or_default() += offer.wanted;
         self.lapsed
             .extend(offer.has_lapsed.then_some((offer.door, client)));
         self.by_due.insert((offer.due, client));
@@ -128,7 +137,7 @@ impl Offers {
     fn remove(&mut self, client: ClientId) -> Option<Offer> {
         let offer = self.by_client.remove(&client)?;
         let count = (self.counts.get_mut(&offer.counter())).expect("each is counted");
-        *count -= 1;
+        *count -= offer.wanted;
         if *count == 0 {
             self.counts.remove(&offer.counter());
         }
@@ -146,4 +155,9 @@ impl Offer {
 
 fn source(stock: &Stock) -> u64 {
     hash((stock.key, stock.group))
+}
+
+/// So that no sum overflows.
+fn wanted(stock: &Stock) -> u64 {
+    stock.wanted.clamp(1, u32::MAX.into())
 }

@@ -16,8 +16,8 @@ use std::time::Duration;
 pub struct Attempt<'a> {
     pub may_block: bool,
     pub ends_with_error: bool,
-    /// All that it could take is set aside for others.
-    pub finds_nothing: bool,
+    /// Those of its keys whose elements are set aside for others, by their rising positions among the keys.
+    pub set_aside: &'a [usize],
     /// It has blocked before.
     pub is_resumed: bool,
     /// What it noted when it first blocked.
@@ -27,9 +27,13 @@ pub struct Attempt<'a> {
 /// What a blocking command would find in one of its keys.
 pub struct Stock<'a> {
     pub key: &'a [u8],
+    /// Among the command's keys.
+    pub position: usize,
     /// Each group of a stream has its own entries to give.
     pub group: Option<&'a [u8]>,
     pub count: u64,
+    /// The most that the command takes.
+    pub wanted: u64,
     pub owed: Owed,
 }
 
@@ -45,14 +49,19 @@ pub enum Owed {
 }
 
 impl Attempt<'_> {
-    pub fn with_ids(self, last_ids: &[StreamId]) -> Attempt<'_> {
+    pub fn with<'a>(self, last_ids: &'a [StreamId], set_aside: &'a [usize]) -> Attempt<'a> {
         Attempt {
             may_block: self.may_block,
             ends_with_error: self.ends_with_error,
-            finds_nothing: self.finds_nothing,
+            set_aside,
             is_resumed: self.is_resumed,
             last_ids,
         }
+    }
+
+    /// Whether it is to find nothing in the key at this position.
+    pub fn passes_over(self, position: usize) -> bool {
+        self.set_aside.binary_search(&position).is_ok()
     }
 
     /// Whether the command is in a transaction or a script.
@@ -94,7 +103,6 @@ pub fn open<'a, 'log>(
 ) -> Outcome<Collection<'a, 'log>> {
     match Collection::open(&mut call.keys, key, of) {
         Err(Stop::Error(_)) if call.attempt.is_resumed => Ok(Collection::blank(key, of, None)),
-        Ok(_) if call.attempt.finds_nothing => Ok(Collection::blank(key, of, None)),
         outcome => outcome,
     }
 }

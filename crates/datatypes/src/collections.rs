@@ -178,9 +178,9 @@ pub fn first_filled<'a, 'log>(
     keys: Args<'a>,
     of: Type,
 ) -> Outcome<Option<(&'a [u8], Collection<'a, 'log>)>> {
-    for &key in keys {
+    for (position, &key) in keys.iter().enumerate() {
         let collection = blocking::open(call, key, of)?;
-        if !collection.is_empty() {
+        if !collection.is_empty() && !call.attempt.passes_over(position) {
             return Ok(Some((key, collection)));
         }
     }

@@ -26,7 +26,7 @@ pub enum Task<'a, 't> {
 
 /// The same for another thread.
 pub enum OwnedTask {
-    Command(&'static Command, Words, Attempt<'static>, Vec<StreamId>),
+    Command(&'static Command, Words, Attempt<'static>, (Vec<StreamId>, Vec<usize>)),
     Transaction(Arc<Transaction>, Words, Vec<bool>),
     Trade(Arc<Run>, Words),
 }
@@ -123,8 +123,8 @@ impl<'a> Task<'a, '_> {
     pub(super) fn with_copy(self, words: Words) -> OwnedTask {
         match self {
             Task::Command(command, _, attempt) => {
-                let ids = attempt.last_ids.to_vec();
-                OwnedTask::Command(command, words, attempt.with_ids(&[]), ids)
+                let lists = (attempt.last_ids.to_vec(), attempt.set_aside.to_vec());
+                OwnedTask::Command(command, words, attempt.with(&[], &[]), lists)
             }
             Task::Trade(run, _) => OwnedTask::Trade(run.clone(), words),
             Task::Transaction(queued, _, existed) => {
@@ -144,8 +144,8 @@ impl<'a> Task<'a, '_> {
 impl OwnedTask {
     pub fn borrow<'a>(&'a self, arena: &'a Bump) -> Task<'a, 'a> {
         match self {
-            OwnedTask::Command(command, words, attempt, ids) => {
-                Task::Command(command, words.args(arena), attempt.with_ids(ids))
+            OwnedTask::Command(command, words, attempt, (ids, set_aside)) => {
+                Task::Command(command, words.args(arena), attempt.with(ids, set_aside))
             }
             OwnedTask::Trade(run, words) => Task::Trade(run, words.args(arena)),
             OwnedTask::Transaction(queued, words, existed) => {

@@ -39,12 +39,12 @@ pub fn xreadgroup(call: &mut Call) -> Outcome {
             parse_start(id).map(|it| starts.push(it))
         })?;
     let mut found = Vec::new();
-    for (&key, start) in reading.keys.iter().zip(starts) {
+    for (position, (&key, start)) in reading.keys.iter().zip(starts).enumerate() {
         // It is opened anew, since a key may be named twice.
         let (mut stream, group) = groups::open(&mut call.keys, [key, name], IN_XREADGROUP)?;
         let mut visit = Visit::begin(&mut call.keys, &stream, group, consumer)?;
         let entries = match start {
-            None if call.attempt.finds_nothing => Vec::new(),
+            None if call.attempt.passes_over(position) => Vec::new(),
             None => deliver_new(&mut call.keys, &stream, &mut visit, &reading)?,
             Some(id) => deliver_again(&mut call.keys, &stream, &mut visit, id, reading.count)?,
         };
@@ -61,7 +61,8 @@ pub fn xreadgroup(call: &mut Call) -> Outcome {
 pub fn undelivered<'a>(call: &mut Call<'a, '_>) -> Outcome<Vec<Stock<'a>>> {
     let reading = Reading::parse(call, true)?;
     let ([name, _], mut stocks) = (reading.member()?, Vec::new());
-    for (&key, _) in (reading.keys.iter().zip(reading.ids)).filter(|it| it.1 == b">") {
+    let named = reading.keys.iter().zip(reading.ids).enumerate();
+    for (position, (&key, _)) in named.filter(|(_, it)| it.1 == b">") {
         let (stream, group) = groups::open(&mut call.keys, [key, name], IN_XREADGROUP)?;
         let Some(start) = group.last_id.next() else {
             continue;
@@ -71,8 +72,10 @@ pub fn undelivered<'a>(call: &mut Call<'a, '_>) -> Outcome<Vec<Stock<'a>>> {
         let before = stream.history().entries_added.saturating_sub(count);
         stocks.extend((count > 0).then_some(Stock {
             key,
+            position,
             group: Some(name),
             count,
+            wanted: reading.count,
             owed: Owed::Entries(group.last_id, before),
         }));
     }

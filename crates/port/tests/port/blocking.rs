@@ -378,6 +378,62 @@ fn a_worker_that_comes_during_an_offer_waits_for_its_turn() {
 }
 
 #[test]
+fn a_later_pop_of_two_keys_passes_over_the_one_that_is_offered_to_an_earlier_waiter() {
+    let read = "XREADGROUP GROUP g c BLOCK 0 NOACK STREAMS";
+    for (first, later, give) in [
+        ("BLPOP q 0", "BLPOP q {q}2 0", "RPUSH @ #"),
+        ("BZPOPMIN q 0", "BZMPOP 0 2 q {q}2 MIN", "ZADD @ 1 #"),
+        (&format!("{read} q >"), &format!("{read} q {{q}}2 > >"), "XADD @ * f #"),
+    ] {
+        for is_proxied in [false, true] {
+            let mut rig = with_queues();
+            if give.starts_with("XADD") {
+                rig.ask("XGROUP CREATE q g $ MKSTREAM;XGROUP CREATE {q}2 g $ MKSTREAM");
+            }
+            wait_at(&mut rig, 1, 1, first);
+            if is_proxied {
+                wait_at(&mut rig, 2, 2, later);
+            }
+            let [urgent, bulk] = [("q", "urgent"), ("{q}2", "bulk")]
+                .map(|(key, job)| give.replace('@', key).replace('#', job));
+            rig.ask(&format!("MULTI;{urgent};{bulk};EXEC"));
+            assert_eq!(offered(&mut rig, 1..=2).len(), 1 + usize::from(is_proxied));
+            match is_proxied {
+                true => wait_at(&mut rig, 2, 2, later),
+                false => rig.send(2, later),
+            }
+            rig.save();
+            let reply = rig.read(2);
+            assert!(reply.ends_with("bulk") || reply.contains("bulk "), "{reply}");
+            assert!(!reply.contains("urgent"), "{reply}");
+            wait_at(&mut rig, 1, 1, first);
+            assert!(rig.read(1).contains("urgent"), "{first}");
+        }
+    }
+}
+
+#[test]
+fn a_pop_of_several_elements_leaves_those_that_are_offered_to_an_earlier_waiter() {
+    let (mut rig, many) = (with_queues(), "BLMPOP 0 1 q LEFT COUNT 3");
+    wait_at(&mut rig, 1, 1, "BLPOP q 0");
+    wait_at(&mut rig, 2, 2, many);
+    rig.ask("RPUSH q a b");
+    assert_eq!(offered(&mut rig, 1..=2), [1]);
+    wait_at(&mut rig, 1, 1, "BLPOP q 0");
+    assert!(rig.read(1).ends_with("$1 a"));
+    assert_eq!(offered(&mut rig, 2..=2), [2]);
+    // That offer is for three. A deep queue still serves others meanwhile.
+    rig.ask("RPUSH q c d");
+    rig.send(3, many);
+    rig.save();
+    assert_eq!(rig.read(3), "");
+    rig.ask("RPUSH q e f g");
+    assert!(rig.read(3).contains("*3"));
+    wait_at(&mut rig, 2, 2, many);
+    assert!(rig.read(2).contains("*3"));
+}
+
+#[test]
 fn a_burst_is_offered_to_as_many_waiters_as_it_has_elements() {
     for (take, give) in [
         (TAKES_AND_GIVES[0].0, "RPUSH q a b c"),

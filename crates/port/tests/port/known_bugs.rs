@@ -97,21 +97,6 @@ fn known_bug_two_of_the_largest_members_cannot_share_a_score_and_all_but_one_byt
     assert_eq!(reply, ":1", "a member within the limit is refused");
 }
 
-#[test]
-#[should_panic(expected = "the later client has the offered job")]
-fn known_bug_a_later_pop_of_two_lists_takes_the_job_that_was_offered_to_an_earlier_one() {
-    let mut rig = Rig::new();
-    crate::blocking::wait_at(&mut rig, 1, 1, "BLPOP q 0");
-    rig.ask("RPUSH {q}2 bulk");
-    let replies = rig.ask("RPUSH q urgent;BLPOP q {q}2 0");
-    assert!(rig.read(1).starts_with("-LATE"));
-    assert!(replies.ends_with("bulk") || replies.ends_with("urgent"));
-    assert!(
-        replies.ends_with("bulk"),
-        "the later client has the offered job"
-    );
-}
-
 fn fill_memory(rig: &mut Rig) {
     let grown = rig.host.log.grown_bytes();
     rig.host.log.set_grown_bytes_max(grown);
