@@ -2,7 +2,8 @@
 //!
 //! All clients of a user share one link to each master, on which each key has one *bell*. A ring wakes all who only
 //! read, and one of each kind that takes. That one wakes two more unless it finds nothing, so neither does one job wake
-//! a thousand workers, nor do a thousand jobs go out one by one.
+//! a thousand workers, nor do a thousand jobs go out one by one. It also does so while it is slow, since it may be stuck
+//! on another of its keys.
 
 use crate::cluster::{Caller, Cluster};
 use crate::link::{Dial, Link};
@@ -17,14 +18,17 @@ use scatterback_resp::words::Args;
 use scatterback_spec::{Command as Entry, End, VOUCHED_MAX};
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::rc::Rc;
 use std::time::Duration;
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 /// Where no master rings a bell, as below feature level 11, the proxy does so this often.
 const POLL: Duration = Duration::from_millis(50);
+/// While a woken client's command has no answer, so often it wakes others.
+const SLOW: Duration = Duration::from_millis(50);
 /// So often each link is shown to work, and the bells end that nobody has waited for since the last time.
 const BETWEEN_CHECKS: Duration = Duration::from_secs(1);
 
@@ -53,11 +57,18 @@ pub struct Bells {
 
 #[derive(Default)]
 struct Bell {
-    /// Each in order of arrival.
-    lines: HashMap<Kind, BTreeMap<u64, Rc<Sleeper>>>,
+    lines: HashMap<Kind, Line>,
     rang_at: Option<Instant>,
     told: Option<Node>,
     is_unused: bool,
+}
+
+#[derive(Default)]
+struct Line {
+    /// In order of arrival.
+    sleepers: BTreeMap<u64, Rc<Sleeper>>,
+    /// When the key was last thought to have something, unless a command has found nothing since.
+    news_at: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -83,32 +94,56 @@ impl Sleeper {
     }
 }
 
-/// If fewer are idle, the others run their commands once more, since those may have come too early.
-fn wake_first(count: usize, line: &BTreeMap<u64, Rc<Sleeper>>) {
-    let idle = line.values().filter(|it| it.is_idle.get()).take(count);
-    if idle.inspect(|it| it.wake()).count() == 0 {
-        line.values().for_each(|it| it.wake());
+impl Line {
+    /// If none is idle, all run their commands once more, since those may have come too early.
+    fn wake_first(&mut self, count: usize) {
+        self.news_at = Some(Instant::now());
+        if self.wake_idle(count) == 0 {
+            self.sleepers.values().for_each(|it| it.wake());
+        }
+    }
+
+    fn wake_idle(&self, count: usize) -> usize {
+        let idle = self.sleepers.values().filter(|it| it.is_idle.get());
+        idle.take(count).inspect(|it| it.wake()).count()
     }
 }
 
 impl Bell {
     fn ring(&mut self) {
         self.rang_at = Some(Instant::now());
-        for (kind, line) in &self.lines {
+        for (kind, line) in &mut self.lines {
             match kind {
-                Some(_) => wake_first(1, line),
-                None => line.values().for_each(|it| it.wake()),
+                Some(_) => line.wake_first(1),
+                None => line.sleepers.values().for_each(|it| it.wake()),
             }
         }
     }
 }
 
 impl Listener<'_> {
-    /// To be called when its command has found nothing. Returns when that is to be run again.
-    pub async fn rung(&self) {
+    /// To be called when its command, which was sent at that time, has found nothing. Returns when that is to be run again.
+    pub async fn rung(&self, tried_at: Instant) {
+        self.for_each_line(|line| _ = line.news_at.take_if(|it| *it < tried_at));
         self.sleeper.is_idle.set(true);
         self.sleeper.alarm.notified().await;
         self.sleeper.is_idle.set(false);
+    }
+
+    /// To be polled while its command is under way.
+    pub async fn pass_rings_on(&self) -> Infallible {
+        loop {
+            sleep(SLOW).await;
+            self.for_each_line(|line| _ = line.news_at.map(|_| line.wake_idle(2)));
+        }
+    }
+
+    fn for_each_line(&self, act: impl Fn(&mut Line)) {
+        let mut all = self.bells.all.borrow_mut();
+        for subject in &self.subjects {
+            let lines = &mut all.get_mut(subject).expect("it has a listener").lines;
+            act(lines.get_mut(&self.kind).expect("it stands there"));
+        }
     }
 }
 
@@ -120,11 +155,11 @@ impl Drop for Listener<'_> {
         for subject in &self.subjects {
             let lines = &mut all.get_mut(subject).expect("it has a listener").lines;
             let line = lines.get_mut(&self.kind).expect("it stands there");
-            line.remove(&self.number);
-            if line.is_empty() {
+            line.sleepers.remove(&self.number);
+            if line.sleepers.is_empty() {
                 lines.remove(&self.kind);
             } else if was_woken && self.kind.is_some() {
-                wake_first(2, line);
+                line.wake_first(2);
             }
         }
     }
@@ -155,7 +190,8 @@ impl Bells {
                 Bell::default()
             });
             bell.is_unused = false;
-            (bell.lines.entry(kind.clone()).or_default()).insert(number, sleeper.clone());
+            let line = bell.lines.entry(kind.clone()).or_default();
+            line.sleepers.insert(number, sleeper.clone());
             if bell.rang_at >= Some(tried_at) {
                 sleeper.wake();
             }

@@ -1,6 +1,6 @@
 //! Blocking commands whose keys are in several slots. Job queues that were written for a lone server use them.
 
-use super::bells::Bells;
+use super::bells::{Bells, Listener};
 use super::blocking::Blocking;
 use super::claims::Claims;
 use super::plan::attempts_across;
@@ -342,7 +342,12 @@ pub async fn block_across(
                 None => {
                     let request = Request::new(home, Kind::of(entry.writes), &command);
                     let attempts = attempts_across(&request, cluster, origin);
-                    send(&request, attempts, await_departure(client, origin)).await?
+                    let passing = OptionFuture::from(listener.as_ref().map(Listener::pass_rings_on));
+                    tokio::select! {
+                        biased;
+                        reply = send(&request, attempts, await_departure(client, origin)) => reply?,
+                        Some(never) = passing => match never {},
+                    }
                 }
             };
             if reply.is_empty() || !frames::is_nil(&reply) {
@@ -370,7 +375,7 @@ pub async fn block_across(
             let filled = async {
                 if let Some(listener) = &listener {
                     let _blocked = cluster.counters().blocked.raise();
-                    listener.rung().await;
+                    listener.rung(tried_at).await;
                     return Ok(());
                 }
                 let waits = lists
