@@ -6,7 +6,8 @@
 //!
 //! A client that does not finish at once is *scouted*, and *claims* the keys that it is going to write. For what is
 //! not known, a write waits only for [`GRACE`]: input that is not scouted yet, a flush, a script's undeclared keys, and
-//! the connections that wait to be accepted. If it then passes an older write, that is judged by its date.
+//! the connections that wait to be accepted. If it then passes an older write, that is judged by its date. A stall of
+//! the node uses up none of that wait, since a new place is also waited for until the node has had some turns.
 //!
 //! The line goes by *numbers*, which are times in nanoseconds. So a connection that is accepted late still
 //! gets the place of its close.
@@ -21,6 +22,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 /// So many take 10 MB. Further input is scouted as earlier writes run.
 const CLAIMS_MAX: usize = 1 << 17;
 
+/// The driver needs fewer to read a client that has hung up, even if a port thread had it.
+const FIRST_TURNS: u64 = 8;
+
 /// A slot and the hash of a key. None stands for any that is not known.
 type Subject = (Option<Slot>, Option<u64>);
 const ANY: Subject = (None, None);
@@ -33,6 +37,9 @@ pub struct Departed {
     claims: BTreeSet<(Subject, u64)>,
     /// The places that may still claim what is not known, the oldest first.
     recent: VecDeque<(Time, u64)>,
+    /// The last of those that have not had their first turns yet, with the turns in which they joined.
+    new: VecDeque<(u64, u64)>,
+    turn: u64,
     /// The driver's date of the hang-up that it tells next.
     date: Option<(ClientId, Time)>,
     /// Clients that have yet to be accepted may get any number above this.
@@ -151,6 +158,7 @@ impl Departed {
         self.places.insert(number, place);
         self.by_client.insert(client, number);
         self.recent.push_back((now + GRACE, number));
+        self.new.push_back((self.turn, number));
         self.claim_until(client, ANY, usize::MAX);
     }
 
@@ -235,10 +243,21 @@ impl Departed {
         }
     }
 
+    #[inline]
+    pub fn begin_turn(&mut self) {
+        self.turn += 1;
+        let is_over = |&mut (turn, number): &mut (u64, u64)| {
+            turn + FIRST_TURNS <= self.turn || !self.places.contains_key(&number)
+        };
+        while let Some((_, number)) = self.new.pop_front_if(is_over) {
+            self.has_moved |= self.places.contains_key(&number);
+        }
+    }
+
     /// The next client for whose unknown keys no write waits any more.
     #[inline]
     pub fn next_lapsed(&mut self, now: Time) -> Option<ClientId> {
-        loop {
+        while self.recent.len() > self.new.len() {
             let (_, number) = self.recent.pop_front_if(|it| it.0 <= now)?;
             if let Some(place) = self.places.get_mut(&number) {
                 let unknown = place.last_writes.keys().filter(|it| it.1.is_none());
@@ -248,12 +267,13 @@ impl Departed {
                 return Some(client);
             }
         }
+        None
     }
 
     #[inline]
     pub fn next_lapse(&self) -> Time {
         let first = self.recent.front().filter(|_| !self.places.is_empty());
-        first.map_or(Time::NEVER, |it| it.0)
+        first.map_or(Time::NEVER, |it| if self.new.is_empty() { it.0 } else { Time(0) })
     }
 
     pub fn set_noticed_after(&mut self, after: Time) {
@@ -279,11 +299,15 @@ impl Departed {
         }
         let first_on = |subject| self.claims.range((subject, 0)..(subject, number)).next();
         let slot = wanted.slot();
-        if self.noticed_after.is_some_and(|it| it < number)
-            || now < self.patience_ends(number)
-                && (self.told_until.is_some_and(|it| it < number)
-                    || first_on(ANY).or(first_on((slot, None))).is_some())
-        {
+        let is_new_ahead = |&(_, it): &(u64, u64)| it < number && self.claims.contains(&(ANY, it));
+        let awaits_unknown = match now < self.patience_ends(number) {
+            true => {
+                self.told_until.is_some_and(|it| it < number)
+                    || first_on(ANY).or(first_on((slot, None))).is_some()
+            }
+            false => self.new.iter().any(is_new_ahead),
+        };
+        if awaits_unknown || self.noticed_after.is_some_and(|it| it < number) {
             return Some(Cause::Departed);
         }
         let in_slots = self.claims.range(((slot, Some(0)), 0)..);

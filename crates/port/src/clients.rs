@@ -168,6 +168,7 @@ impl Clients {
         for client in self.shared.waiters.take_due(clock.now, host) {
             self.schedule(client);
         }
+        self.shared.departed.begin_turn();
         while let Some(client) = self.shared.departed.next_lapsed(clock.now) {
             self.schedule(client);
         }
@@ -354,7 +355,7 @@ impl Clients {
     /// Ends the holds of the writes that waited for departed clients, once those have moved on. Returns when
     /// to be called again.
     fn wake_behind_departed(&mut self, now: Time) -> Time {
-        let mut wake = self.shared.departed.next_lapse();
+        let mut wake = self.shared.departed.next_lapse().max(now);
         for client in self.shared.departed.take_waiters() {
             if self.scheduler.held_until(client).is_some() {
                 self.scheduler.schedule(client);
@@ -761,6 +762,14 @@ impl ClientPort for Clients {
 
     fn wants_look(&self, client: ClientId) -> bool {
         (self.connections.get(client)).is_some_and(|it| it.wants_look(self.now))
+    }
+
+    fn is_refusing(&self, client: ClientId) -> bool {
+        (self.connections.get(client)).is_some_and(Connection::is_refusing)
+    }
+
+    fn note_unread(&mut self, client: ClientId, bytes: usize) {
+        self.update(client, |it| it.note_unread(bytes));
     }
 
     fn observe(&mut self, client: ClientId, now: Time, sighting: Sighting, told_until: Time) {

@@ -451,10 +451,17 @@ impl Connection {
         self.input.push(bytes);
         if let Some(refusals) = self.refusals.as_mut().filter(|it| !it.is_read_up) {
             match self.output.ends().0 < refusals.output_end || self.door.is_backed_up {
-                true => refusals.input_end = self.input.ends().1,
+                true => refusals.input_end = refusals.input_end.max(self.input.ends().1),
                 // A large retry backs the socket up by itself, and must not be refused for that.
                 false => refusals.is_read_up = true,
             }
+        }
+        // Under TLS, more bytes were unread than have come of them.
+        if let Some(refusals) = &mut self.refusals
+            && read.is_drained
+            && self.door.visitor.has_tls()
+        {
+            refusals.input_end = refusals.input_end.min(self.input.ends().1);
         }
         self.door.is_backed_up = bytes.len() >= FULL_BYTES || !self.input.has_room();
         // The socket is left alone from now on, and may fill.
@@ -466,6 +473,17 @@ impl Connection {
 
     pub fn has_refusals(&self) -> bool {
         self.refusals.is_some()
+    }
+
+    #[inline]
+    pub fn is_refusing(&self) -> bool {
+        (self.refusals.as_ref()).is_some_and(|it| self.output.ends().0 < it.output_end)
+    }
+
+    pub fn note_unread(&mut self, bytes: usize) {
+        if let Some(refusals) = &mut self.refusals {
+            refusals.input_end = refusals.input_end.max(self.input.ends().1 + bytes);
+        }
     }
 
     /// A side port has given it back, and has not sent these replies.
@@ -685,8 +703,8 @@ impl Connection {
                 (false, _) => {}
             }
             // The client may act as soon as the error has begun to arrive.
-            (refusals.input_end, refusals.output_end) =
-                (self.input.ends().1, self.output.ends().1 + 1);
+            refusals.input_end = refusals.input_end.max(self.input.ends().1);
+            refusals.output_end = self.output.ends().1 + 1;
         }
         self.output.reply.error(reworded.as_deref().unwrap_or(text));
     }

@@ -123,6 +123,15 @@ pub trait ClientPort {
     /// Whether the driver is to [observe](Self::observe) the socket before it next sends on it.
     fn wants_look(&self, client: ClientId) -> bool;
 
+    /// Whether a refusal is among the replies that have yet to be sent.
+    fn is_refusing(&self, _client: ClientId) -> bool {
+        false
+    }
+
+    /// At most so many bytes have waited to be read for a while, and the client may not have seen the refusals when it
+    /// sent them (rule: refusals-are-not-overtaken).
+    fn note_unread(&mut self, _client: ClientId, _bytes: usize) {}
+
     /// What the driver has just seen of the socket. It must tell of each hang-up unasked, before the node is
     /// polled with any input that came after it, although some of that client's own may be unread. If it
     /// cannot, it must [say so](Self::set_hang_ups_told_until).

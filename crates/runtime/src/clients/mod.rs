@@ -29,6 +29,7 @@ use socket::{READ_BYTES_MAX, Socket, Sockets, WRITE_BYTES_MAX};
 use std::collections::{BTreeMap, VecDeque};
 use std::io::{ErrorKind, IoSlice, Write};
 use std::os::fd::AsRawFd;
+use std::time::Duration;
 
 // A turn must stay far shorter than a lease, however many clients there are. The rest wait for the
 // next.
@@ -46,6 +47,9 @@ const BYTES_PER_TURN_MAX: usize = 2 << 20;
 /// So many connections get their replies ahead of what a turn has for peers and the disk.
 const FIRST_REPLIES_MAX: usize = 4;
 const FIRST_REPLY_BYTES_MAX: usize = 8 << 10;
+
+/// Input that waits for less than this before a refusal counts as if it had still been on its way.
+const STALL: Duration = Duration::from_millis(5);
 
 /// Clients may not use up the files that peers and the disk need.
 const FILES_RESERVED: usize = 4096;
@@ -341,7 +345,10 @@ impl Clients {
                 self.look(key, self.noticed_before, port);
                 poll_again = true;
             }
-            let sent = self.write(key, port);
+            let sent = match port.is_refusing(ClientId(key)) {
+                true => self.write_refusal(key, port),
+                false => self.write(key, port),
+            };
             bytes += sent;
             poll_again |= sent > 0 && port.advance(ClientId(key), sent);
             self.plan_next(key, port);
@@ -506,6 +513,29 @@ impl Clients {
             _ => self.close(key, port),
         }
         tls_work
+    }
+
+    /// Input that a stall has kept from being read is refused too (rule: refusals-are-not-overtaken). What has only just
+    /// come is not, or a client that never pauses would be refused for ever.
+    #[cold]
+    fn write_refusal(&mut self, key: usize, port: &mut dyn ClientPort) -> usize {
+        let Some(socket) = self.sockets.get(key) else {
+            return 0;
+        };
+        let relayed = socket.relayed.iter().map(|it| it.0.len()).sum::<usize>();
+        let (fd, began) = (socket.stream.socket.as_raw_fd(), clock::now());
+        let tell = |port: &mut dyn ClientPort| {
+            port.note_unread(ClientId(key), relayed + unread_bytes(fd))
+        };
+        if relayed > 0 || socket.idle_at + STALL < began {
+            tell(port);
+        }
+        let sent = self.write(key, port);
+        // That may include the client's retry, which is then refused once more.
+        if began + STALL < clock::now() {
+            tell(port);
+        }
+        sent
     }
 
     fn write(&mut self, key: usize, port: &mut dyn ClientPort) -> usize {

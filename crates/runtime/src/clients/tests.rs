@@ -1,4 +1,4 @@
-mod known_bugs;
+mod stalls;
 
 use super::*;
 use crate::Arrival;

@@ -1,4 +1,4 @@
-//! Expected failures, with a real client port behind the sockets, since either side could mend them.
+//! The order of writes after a stall, with a real client port behind the sockets.
 
 #[expect(dead_code, reason = "the port's own tests use the rest")]
 #[path = "../../../../port/tests/port/rig.rs"]
@@ -79,8 +79,7 @@ fn write(caller: &mut Caller, command: &str) {
 
 /// The second write is in the node's socket before the first is refused. Only a stall keeps it from being read.
 #[test]
-#[should_panic(expected = "the second write has passed the refused one")]
-fn known_bug_after_a_stall_a_write_passes_one_that_got_tryagain() {
+fn after_a_stall_no_write_passes_one_that_got_tryagain() {
     let replies = |stalls: bool| {
         let mut node = Node::new();
         let mut caller = node.connect();
@@ -89,7 +88,9 @@ fn known_bug_after_a_stall_a_write_passes_one_that_got_tryagain() {
         node.turn();
         node.begin_turn(|| {});
         write(&mut caller, "SET k second");
-        if !stalls {
+        if stalls {
+            std::thread::sleep(2 * STALL);
+        } else {
             node.end_turn();
             node.begin_turn(|| {});
         }
@@ -100,7 +101,7 @@ fn known_bug_after_a_stall_a_write_passes_one_that_got_tryagain() {
     };
     assert!(replies(false).starts_with("-TRYAGAIN few -"));
     assert!(
-        replies(true) != "-TRYAGAIN few +OK",
+        replies(true).starts_with("-TRYAGAIN few -"),
         "the second write has passed the refused one"
     );
 }
@@ -108,8 +109,7 @@ fn known_bug_after_a_stall_a_write_passes_one_that_got_tryagain() {
 /// A turn's second look finds the close, and the next turn reads the later client first. Here an earlier request has
 /// put that ahead. The input of port threads always is.
 #[test]
-#[should_panic(expected = "the later write has passed the closed client's")]
-fn known_bug_after_a_stall_a_later_write_passes_that_of_a_closed_client() {
+fn after_a_stall_no_later_write_passes_that_of_a_closed_client() {
     let mut node = Node::new();
     let [mut old, mut new] = [(); 2].map(|()| node.connect());
     write(&mut new, "PING");
