@@ -188,13 +188,15 @@ impl Inbox {
     }
 
     /// A message that an heir has sent again from a receipt is delivered if this node never had it, and no later
-    /// write has been told of on its channel (rule: receipts-keep-messages).
+    /// write in its request's slot has been told of (rule: receipts-keep-messages). If the heir does not know that, any
+    /// later write on its channel counts.
     fn judge(&mut self, position: usize, members: &Members, now: Time) -> Verdict {
         let publication = &self.messages[position];
         let (mut is_in_order, mut is_repeat) = (!publication.may_be_overtaken, false);
         if let Some((stamp, origin)) = publication.stamp.zip(publication.origin()) {
             let heard = self.heard.entry(origin.incarnation).or_default();
             let slot = Slot::of(publication.channel());
+            let mut is_latest = true;
             if stamp.incarnation == origin.incarnation {
                 heard.origin = origin.number;
             } else {
@@ -210,12 +212,13 @@ impl Inbox {
                     same if same == origin.incarnation => last.number <= origin.number,
                     _ => Some(at) < heard.died_at,
                 };
+                is_latest = self.last_written.get(&slot).is_none_or(is_earlier);
                 is_in_order &= members.is_dead(origin.node, origin.incarnation)
-                    && self.last_written.get(&slot).is_none_or(is_earlier)
+                    && (is_latest || publication.is_next())
                     && !publication.is_notice()
                     || Mutant::ResentMessagesComeLate.is_on();
             }
-            if is_in_order && !is_repeat {
+            if is_in_order && is_latest && !is_repeat {
                 self.last_written.insert(slot, (now, origin));
             }
         }

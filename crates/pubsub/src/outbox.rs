@@ -8,17 +8,16 @@ use scatterback_log::Log;
 use scatterback_probes::Mutant;
 use scatterback_protocol::machine::ClientId;
 use scatterback_protocol::pubsub::Count;
-use scatterback_protocol::{AssignmentId, Seq, Slot, SlotRange, Time};
+use scatterback_protocol::{AssignmentId, FeatureLevel, LogId, Seq, Slot, SlotRange, Time};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 #[derive(Default)]
 pub struct Outbox {
     /// Messages that may go out once the log has saved so much, in the order of their publication.
-    /// Each has the ticket that its request's reply gets.
-    unsaved: BTreeMap<(Seq, u64), (u64, Publication)>,
+    unsaved: BTreeMap<(Seq, u64), Queued>,
     /// Those from other masters' receipts, by their origins. They go out first.
-    resent: BTreeMap<Stamp, Publication>,
+    resent: BTreeMap<Stamp, Queued>,
     /// Of both.
     pub bytes: usize,
     published: u64,
@@ -35,6 +34,14 @@ pub struct Outbox {
     /// The origin of the next message that tells of a write. None while a node of release 0.5.0 may get it.
     pub next_origin: Option<Stamp>,
     inheritance: Inheritance,
+}
+
+struct Queued {
+    /// That which its request's reply gets.
+    ticket: u64,
+    /// The slot in which that has written.
+    written: Option<Slot>,
+    publication: Publication,
 }
 
 #[derive(Clone, Copy)]
@@ -63,6 +70,27 @@ struct Inheritance {
     forgotten_at: Time,
     hold: Duration,
     held_until: Option<Time>,
+    /// The slots that have lately come here, with their epoch and the master that had them last.
+    testators: Vec<(SlotRange, AssignmentId, LogId)>,
+    /// For each of those, the number of the last message from that master's receipts, or the highest after any other.
+    told: BTreeMap<Slot, u64>,
+}
+
+impl Inheritance {
+    /// Notes that the message goes out. Only this node knows whether one from a receipt is still in its slot's order.
+    fn release(&mut self, publication: &mut Publication, slot: Slot) {
+        let testator = self.testators.iter().find(|it| it.0.contains(slot));
+        let Some((&(_, _, testator), origin)) = testator.zip(publication.origin()) else {
+            return;
+        };
+        let told = self.told.entry(slot).or_default();
+        if origin.incarnation == testator && *told <= origin.number {
+            *told = origin.number;
+            publication.mark_as_next();
+        } else if origin.incarnation != testator {
+            *told = u64::MAX;
+        }
+    }
 }
 
 impl Outbox {
@@ -84,8 +112,9 @@ impl Outbox {
             // Only an ordered batch tells its receivers who has died.
             publication.awaited_until = Some(Time::NEVER);
             self.bytes += publication.footprint();
-            let earlier = self.resent.insert(origin, publication);
-            return self.bytes -= earlier.map_or(0, |it| it.footprint());
+            let queued = Queued { ticket: 0, written, publication };
+            let earlier = self.resent.insert(origin, queued);
+            return self.bytes -= earlier.map_or(0, |it| it.publication.footprint());
         }
         if let Some(next) = self.next_origin.as_mut().filter(|_| written.is_some()) {
             publication.set_origin(*next);
@@ -97,14 +126,19 @@ impl Outbox {
         };
         self.published += 1;
         self.bytes += publication.footprint();
-        (self.unsaved).insert((after, self.published), (self.tickets + 1, publication));
+        let queued = Queued { ticket: self.tickets + 1, written, publication };
+        self.unsaved.insert((after, self.published), queued);
     }
 
     pub fn release_saved(&mut self, log: &Log, forwarder: &mut Forwarder, inbox: &mut Inbox) {
         if self.inheritance.held_until.is_some() {
             return;
         }
-        while let Some((ticket, mut publication)) = self.next_saved(log) {
+        while let Some(queued) = self.next_saved(log) {
+            let (ticket, mut publication) = (queued.ticket, queued.publication);
+            if let Some(slot) = queued.written {
+                self.inheritance.release(&mut publication, slot);
+            }
             let number = forwarder.next_number();
             self.bytes -= publication.footprint();
             (publication.stamp.iter_mut()).for_each(|it| it.number = number);
@@ -124,9 +158,9 @@ impl Outbox {
         }
     }
 
-    fn next_saved(&mut self, log: &Log) -> Option<(u64, Publication)> {
-        if let Some((_, publication)) = self.resent.pop_first() {
-            return Some((0, publication));
+    fn next_saved(&mut self, log: &Log) -> Option<Queued> {
+        if let Some((_, queued)) = self.resent.pop_first() {
+            return Some(queued);
         }
         let first = self.unsaved.first_entry();
         Some(first.filter(|it| log.is_saved(it.key().0))?.remove())
@@ -180,7 +214,7 @@ impl Outbox {
     pub fn drop_unsaved_from(&mut self, first: Seq) {
         self.unsaved_replies.split_off(&(first, 0));
         let abandoned = self.unsaved.split_off(&(first, 0)).into_values();
-        self.bytes -= abandoned.map(|it| it.1.footprint()).sum::<usize>();
+        self.bytes -= abandoned.map(|it| it.publication.footprint()).sum::<usize>();
     }
 
     /// For the next incarnation, whose connections may still hold tickets.
@@ -204,15 +238,23 @@ impl Outbox {
         if std::mem::replace(&mut it.map_version, peers.map.version) != peers.map.version {
             let mine = || (peers.map.assignments()).filter(|it| it.log == peers.myself.log);
             let before = std::mem::replace(&mut it.epochs, mine().map(|it| it.epoch).collect());
+            it.testators.retain(|&(slots, epoch, _)| {
+                mine().any(|it| it.epoch == epoch && it.slots.contains(slots.first) && it.slots.contains(slots.last))
+            });
             if peers.now < members.fenced_at() && peers.is_reliable() {
-                let new = mine().filter(|it| !before.contains(&it.epoch));
-                it.slots.extend(new.map(|it| it.slots));
+                let new = || mine().filter(|it| !before.contains(&it.epoch));
+                it.slots.extend(new().map(|it| it.slots));
+                if peers.map.feature_level >= FeatureLevel::RELEASE_0_7 {
+                    (it.testators).extend(new().filter_map(|it| Some((it.slots, it.epoch, it.sources.last()?.log))));
+                }
                 it.forgotten_at = peers.now + peers.timing.delivery_pause();
                 it.hold = peers.timing.inherited_messages();
             }
         }
         if it.forgotten_at <= peers.now {
             it.slots.clear();
+            it.testators.clear();
+            it.told.clear();
         }
         match it.held_until.take_if(|until| *until <= peers.now) {
             Some(_) => peers.now,

@@ -18,6 +18,8 @@ const HAS_ORIGIN: u8 = 2;
 const NOTICE: u8 = 4;
 /// A notice for all channels.
 const FOR_EVERYBODY: u8 = 8;
+/// The heir that sends it again has sent none yet that tells of a later write in its request's slot.
+const IS_NEXT: u8 = 16;
 /// What a message takes in the queues, beyond its frame.
 const OVERHEAD_BYTES: usize = 128;
 
@@ -144,6 +146,15 @@ impl Publication {
     pub(crate) fn set_origin(&mut self, origin: Stamp) {
         let (flags, origin) = (self.flags(), Some(origin));
         self.frame = Publication::of(flags, self.channel(), self.payload(), origin).frame;
+    }
+
+    pub(crate) fn mark_as_next(&mut self) {
+        let (flags, origin) = (self.flags() | IS_NEXT, self.origin());
+        self.frame = Publication::of(flags, self.channel(), self.payload(), origin).frame;
+    }
+
+    pub(crate) fn is_next(&self) -> bool {
+        self.flags() & IS_NEXT != 0
     }
 
     fn flags(&self) -> u8 {

@@ -471,8 +471,7 @@ fn a_message_too_long_for_its_receipt_closes_its_subscribers_only_if_they_have_m
 
 /// The two scripts share no key, and the first has had no answer. So their messages may come in either order.
 #[test]
-#[should_panic(expected = "one crash has closed the subscriber")]
-fn known_bug_one_crash_closes_a_subscriber_if_a_living_master_publishes_too() {
+fn one_crash_closes_no_subscriber_although_a_living_master_publishes_too() {
     play_with(setup, |world| {
         let (master, listener) = begin_with_script(world);
         let placed = |it: String| Some((world.observer.owner(Slot::of(it.as_bytes()))?, it));
