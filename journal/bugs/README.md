@@ -13,6 +13,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [left-by-the-new-follow](left-by-the-new-follow.md): Six faults of the rebuilt `follow`
 - [scars-after-the-ending](scars-after-the-ending.md): Slots were refused again after `torn` had ended all refusals
 - [repairs-on-filled-disks](repairs-on-filled-disks.md): Repairs on filled disks stop deletes, and use up the reserve
+- [one-crash-closes-subscribers](one-crash-closes-subscribers.md): One crash closed the subscribers of a channel with several publishing masters
 - [open-since-0.6.0](open-since-0.6.0.md): Bugs of 0.6.0 that have only an expected failure
 - [all-survivors-are-sources](all-survivors-are-sources.md): Slots that every survivor had handed on got no owner when their last owner died
 - [batch-apart-at-a-lock](batch-apart-at-a-lock.md): A producer's pipeline failed beside many consumers across slots
@@ -104,6 +105,9 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 
 ## Fixed
 
+- [unsubscribe-drops-confirmed](unsubscribe-drops-confirmed.md): `UNSUBSCRIBE` dropped confirmed messages
+- [later-pop-takes-offered-job](later-pop-takes-offered-job.md): A later pop took the job that was offered to an earlier one
+- [stall-changes-order](stall-changes-order.md): A node's stall changed the order of writes
 - [dates-of-a-lagging-master](dates-of-a-lagging-master.md): An abandoned write undoes one that a master with a lagging clock has confirmed
 - [large-trade-never-ends](large-trade-never-ends.md): A large request across slots never ended on a busy machine
 - [only-room-is-shunned](only-room-is-shunned.md): Slots waited although a shunned node had room for them

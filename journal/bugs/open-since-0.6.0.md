@@ -6,12 +6,7 @@
 
 | script | cause |
 |---|---|
-| `convoys/unsubscribe_drops_confirmed` | The listener goes at once, while a confirmed message is still on its feed. |
-| `convoys/one_crash_closes_subscribers` | A message that an heir sends again counts as overtaken by any other write's. A receipt also keeps only a notice of one over 64 KiB. |
-| `convoys/offered_waiter_takes_anothers` | An offer sets aside a count, but the command then runs on all elements. |
-| `convoys/bell_wakes_stuck_waiter` | One ring wakes one taker, and the next only when that one ends. |
-| `threads/stall_lets_write_pass_refused` | A refusal covers only the input that the port has received by then. |
-| `threads/stall_lets_write_pass_closed` | A closed client's claim on unknown keys lapses by the clock, although the node has had no turn. It needs no port threads. |
+| `convoys/one_crash_closes_subscribers` | A receipt keeps only a notice of messages over 64 KiB. [The other cause](one-crash-closes-subscribers.md) is fixed. |
 | `dates/unread_write_no_rival` | Only a master's ring knows the fields of recent writes. [An unreleased tree](../unreleased-tree.md) has a design. |
 | `brink/long_requests_stay_collapsed` | Jobs start oldest first, just before their clients give up. |
 | `brink/replies_fill_memory` | Only a sender's next write to a slot acknowledges its reply there. |

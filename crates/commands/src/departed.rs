@@ -273,7 +273,9 @@ impl Departed {
     #[inline]
     pub fn next_lapse(&self) -> Time {
         let first = self.recent.front().filter(|_| !self.places.is_empty());
-        first.map_or(Time::NEVER, |it| if self.new.is_empty() { it.0 } else { Time(0) })
+        first.map_or(Time::NEVER, |it| {
+            if self.new.is_empty() { it.0 } else { Time(0) }
+        })
     }
 
     pub fn set_noticed_after(&mut self, after: Time) {

@@ -112,7 +112,11 @@ impl Outbox {
             // Only an ordered batch tells its receivers who has died.
             publication.awaited_until = Some(Time::NEVER);
             self.bytes += publication.footprint();
-            let queued = Queued { ticket: 0, written, publication };
+            let queued = Queued {
+                ticket: 0,
+                written,
+                publication,
+            };
             let earlier = self.resent.insert(origin, queued);
             return self.bytes -= earlier.map_or(0, |it| it.publication.footprint());
         }
@@ -126,7 +130,11 @@ impl Outbox {
         };
         self.published += 1;
         self.bytes += publication.footprint();
-        let queued = Queued { ticket: self.tickets + 1, written, publication };
+        let queued = Queued {
+            ticket: self.tickets + 1,
+            written,
+            publication,
+        };
         self.unsaved.insert((after, self.published), queued);
     }
 
@@ -214,7 +222,9 @@ impl Outbox {
     pub fn drop_unsaved_from(&mut self, first: Seq) {
         self.unsaved_replies.split_off(&(first, 0));
         let abandoned = self.unsaved.split_off(&(first, 0)).into_values();
-        self.bytes -= abandoned.map(|it| it.publication.footprint()).sum::<usize>();
+        self.bytes -= abandoned
+            .map(|it| it.publication.footprint())
+            .sum::<usize>();
     }
 
     /// For the next incarnation, whose connections may still hold tickets.
@@ -239,13 +249,19 @@ impl Outbox {
             let mine = || (peers.map.assignments()).filter(|it| it.log == peers.myself.log);
             let before = std::mem::replace(&mut it.epochs, mine().map(|it| it.epoch).collect());
             it.testators.retain(|&(slots, epoch, _)| {
-                mine().any(|it| it.epoch == epoch && it.slots.contains(slots.first) && it.slots.contains(slots.last))
+                mine().any(|it| {
+                    it.epoch == epoch
+                        && it.slots.contains(slots.first)
+                        && it.slots.contains(slots.last)
+                })
             });
             if peers.now < members.fenced_at() && peers.is_reliable() {
                 let new = || mine().filter(|it| !before.contains(&it.epoch));
                 it.slots.extend(new().map(|it| it.slots));
                 if peers.map.feature_level >= FeatureLevel::RELEASE_0_7 {
-                    (it.testators).extend(new().filter_map(|it| Some((it.slots, it.epoch, it.sources.last()?.log))));
+                    (it.testators).extend(
+                        new().filter_map(|it| Some((it.slots, it.epoch, it.sources.last()?.log))),
+                    );
                 }
                 it.forgotten_at = peers.now + peers.timing.delivery_pause();
                 it.hold = peers.timing.inherited_messages();

@@ -26,7 +26,12 @@ pub enum Task<'a, 't> {
 
 /// The same for another thread.
 pub enum OwnedTask {
-    Command(&'static Command, Words, Attempt<'static>, (Vec<StreamId>, Vec<usize>)),
+    Command(
+        &'static Command,
+        Words,
+        Attempt<'static>,
+        (Vec<StreamId>, Vec<usize>),
+    ),
     Transaction(Arc<Transaction>, Words, Vec<bool>),
     Trade(Arc<Run>, Words),
 }

@@ -383,7 +383,11 @@ fn a_later_pop_of_two_keys_passes_over_the_one_that_is_offered_to_an_earlier_wai
     for (first, later, give) in [
         ("BLPOP q 0", "BLPOP q {q}2 0", "RPUSH @ #"),
         ("BZPOPMIN q 0", "BZMPOP 0 2 q {q}2 MIN", "ZADD @ 1 #"),
-        (&format!("{read} q >"), &format!("{read} q {{q}}2 > >"), "XADD @ * f #"),
+        (
+            &format!("{read} q >"),
+            &format!("{read} q {{q}}2 > >"),
+            "XADD @ * f #",
+        ),
     ] {
         for is_proxied in [false, true] {
             let mut rig = with_queues();
@@ -404,7 +408,10 @@ fn a_later_pop_of_two_keys_passes_over_the_one_that_is_offered_to_an_earlier_wai
             }
             rig.save();
             let reply = rig.read(2);
-            assert!(reply.ends_with("bulk") || reply.contains("bulk "), "{reply}");
+            assert!(
+                reply.ends_with("bulk") || reply.contains("bulk "),
+                "{reply}"
+            );
             assert!(!reply.contains("urgent"), "{reply}");
             wait_at(&mut rig, 1, 1, first);
             assert!(rig.read(1).contains("urgent"), "{first}");

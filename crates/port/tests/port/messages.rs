@@ -64,6 +64,25 @@ fn unsubscribing_from_all_confirms_each_name_beyond_the_limit_on_a_reply() {
     assert!(replies.ends_with(" :0"));
 }
 
+/// The node has the messages when it answers their publisher, and takes many turns to give them to its subscribers.
+#[test]
+fn a_subscriber_that_leaves_first_gets_the_messages_that_its_node_has() {
+    for (subscribe, leave) in [("SUBSCRIBE", "UNSUBSCRIBE"), ("PSUBSCRIBE", "PUNSUBSCRIBE")] {
+        let mut rig = Rig::new();
+        for client in 4..400 {
+            rig.clients.open(ClientId(client));
+            rig.send(client, &format!("{subscribe} news"));
+        }
+        let message = encode(&["PUBLISH", "news", &"x".repeat(10_000)]);
+        rig.clients.receive(ClientId(0), &message.repeat(10));
+        (0..4).for_each(|_| _ = rig.turn());
+        rig.send(399, leave);
+        let replies = rig.read(399);
+        assert_eq!(replies.matches("message").count(), 10, "{leave}");
+        assert!(replies.ends_with("news :0"));
+    }
+}
+
 #[test]
 fn costly_patterns_mute_no_other_pattern() {
     let mut rig = Rig::new();

@@ -623,7 +623,10 @@ impl Subscriptions {
             self.confirm(caller, (family, "unsubscribe"), None, self.count(family));
         }
         let own = |name: &Vec<u8>| Some(self.topics.get(&(family, name.clone()))?.0.clone());
-        if !self.leave(hub, names.iter().filter_map(own).collect()).await {
+        if !self
+            .leave(hub, names.iter().filter_map(own).collect())
+            .await
+        {
             return;
         }
         for name in names {
@@ -651,7 +654,9 @@ impl Subscriptions {
         if topics.is_empty() {
             return true;
         }
-        topics.iter().for_each(|it| it.begin_leaving(self.client.id));
+        topics
+            .iter()
+            .for_each(|it| it.begin_leaving(self.client.id));
         let keys = || topics.iter().map(|it| it.key.clone());
         let (has_all, ()) = tokio::join!(
             biased;

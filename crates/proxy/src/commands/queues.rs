@@ -11,7 +11,7 @@ use crate::machine::{GIVEN_UP, Routes};
 use crate::replies::{self, unexpected, unless_error};
 use crate::request::{Attempts, Body, Kind, Origin, Request};
 use foldhash::HashMap;
-use futures_util::future::{maybe_done, select_all};
+use futures_util::future::{OptionFuture, maybe_done, select_all};
 use scatterback_client::{Command, Error};
 use scatterback_protocol::stamp::GRACE;
 use scatterback_resp::frames;
@@ -342,7 +342,8 @@ pub async fn block_across(
                 None => {
                     let request = Request::new(home, Kind::of(entry.writes), &command);
                     let attempts = attempts_across(&request, cluster, origin);
-                    let passing = OptionFuture::from(listener.as_ref().map(Listener::pass_rings_on));
+                    let passing =
+                        OptionFuture::from(listener.as_ref().map(Listener::pass_rings_on));
                     tokio::select! {
                         biased;
                         reply = send(&request, attempts, await_departure(client, origin)) => reply?,

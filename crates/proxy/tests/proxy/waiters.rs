@@ -1,6 +1,6 @@
 //! What the proxy tells the nodes of its blocked clients (rule: waiters-pop-after-a-look).
 
-use crate::rig::{Barrier, Request, Rig, sleep, stay_silent};
+use crate::rig::{self, Barrier, Request, Rig, sleep, stay_silent};
 use scatterback_spec::BLOCKED_NOTICE;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -161,4 +161,47 @@ fn a_blocked_move_does_not_claim_its_destination() {
             "CLIENT CLAIM ON jobs"
         );
     }
+}
+
+/// The key `own1` is locked for long, so every request that needs it is refused.
+#[test]
+fn a_waiter_that_is_stuck_on_another_key_passes_a_ring_on() {
+    // Workers on different threads stand in different lines.
+    rig::SETTING.set(rig::Setting::Usual);
+    let reply = |first_waits: bool| {
+        let layout = rig::Layout {
+            masters: 1,
+            is_real: true,
+            confines_scripts: true,
+            ..Default::default()
+        };
+        let is_locked = Arc::new(AtomicBool::new(false));
+        let lock = is_locked.clone();
+        let script = move |it: &rig::Request| match &it.command {
+            it if it.starts_with("CLIENT BELL") => Some("+OK".into()),
+            it if it.starts_with("CLIENT") || !it.contains("own1") => None,
+            _ => is_locked.load(SeqCst).then(|| "-TRYAGAIN later".into()),
+        };
+        let rig = rig::Rig::start(layout, |_| {}, script);
+        let [mut first, mut second] = [(); 2].map(|()| rig.connect());
+        if first_waits {
+            first.ask("BZPOPMIN shared own1 0", 0);
+        }
+        sleep(Duration::from_millis(300));
+        second.ask("BZPOPMIN shared own2 4", 0);
+        sleep(Duration::from_millis(500));
+        lock.store(true, SeqCst);
+        assert_eq!(rig.nodes.port.ask("ZADD shared 1 job"), ":1");
+        let bells = rig.seen("CLIENT BELL ON").into_iter();
+        (bells.filter(|it| it.command.contains("shared")))
+            .for_each(|it| it.write(b">2\r\n$4\r\nbell\r\n$6\r\nshared\r\n"));
+        let reply = second.read(1);
+        assert!(reply.contains("job") || rig.nodes.port.ask("ZCARD shared") == ":1");
+        reply
+    };
+    assert!(reply(false).contains("job"));
+    assert!(
+        reply(true).contains("job"),
+        "the second worker has timed out beside its job"
+    );
 }

@@ -524,9 +524,8 @@ impl Clients {
         };
         let relayed = socket.relayed.iter().map(|it| it.0.len()).sum::<usize>();
         let (fd, began) = (socket.stream.socket.as_raw_fd(), clock::now());
-        let tell = |port: &mut dyn ClientPort| {
-            port.note_unread(ClientId(key), relayed + unread_bytes(fd))
-        };
+        let tell =
+            |port: &mut dyn ClientPort| port.note_unread(ClientId(key), relayed + unread_bytes(fd));
         if relayed > 0 || socket.idle_at + STALL < began {
             tell(port);
         }

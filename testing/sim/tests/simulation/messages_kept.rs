@@ -34,6 +34,9 @@ pub fn script_for(mutant: Mutant) -> fn(&mut World) {
         Mutant::ReceiptLacksMessages => |world| script_is_answered_by_an_heir(world, false, 1),
         Mutant::ResentMessagesRepeat => |world| script_is_answered_by_an_heir(world, true, 1),
         Mutant::ResentMessagesComeLate => script_is_sent_again_long_after_a_later_one,
+        Mutant::LeavingAsksNobody => {
+            |world| subscriber_leaves_behind_a_late_message(world, "UNSUBSCRIBE")
+        }
         Mutant::OneFeed => one_fault_after_another,
         Mutant::NewFeedCountsAtOnce => |world| feeds_change_while_messages_are_late(world, true),
         Mutant::NewFeedPassesOld => |world| feeds_change_while_messages_are_late(world, false),
@@ -106,6 +109,60 @@ fn a_node_that_nobody_could_reach_gets_its_messages_afterwards() {
         (1..=20).for_each(|number| publish_at(world, other, number));
         world.run_for(SECOND * 5);
         expect_messages(world, listener, 1..=20);
+    });
+}
+
+/// Witnesses have stood in for its node, and a node that has nothing to do with it answers no roll call.
+fn subscriber_leaves_behind_a_late_message(world: &mut World, command: &str) {
+    let (listener, subscriber, other) = begin(world);
+    let silent = world.nodes().find(|it| !cast(world).contains(it));
+    world.obstruct(Fate::Lost, FOREVER, move |it| {
+        Some(it.from) == silent && matches!(it.message, Message::PubSub(_))
+    });
+    world.obstruct(Fate::Held, SECOND / 2, move |it| {
+        it.to != other && is_delivery(it)
+    });
+    let late = subscribe(world, subscriber, "SUBSCRIBE news");
+    publish_at(world, other, 1);
+    world.say(late, command);
+    world.run_for(SECOND * 9 / 10);
+    expect_messages(world, listener, [1]);
+    if !matches!(world.heard(late), [_, message, _] if message.message().is_some()) {
+        Promise::RightAnswers.fail(format!("it has heard {:?}", world.heard(late)));
+    }
+}
+
+#[test]
+fn a_subscriber_gets_the_confirmed_messages_that_are_on_their_way_before_it_leaves() {
+    for command in ["UNSUBSCRIBE", "RESET", "QUIT"] {
+        play_with(setup, |world| {
+            subscriber_leaves_behind_a_late_message(world, command)
+        });
+    }
+}
+
+#[test]
+fn a_subscriber_that_leaves_is_closed_if_its_confirmed_message_does_not_come() {
+    play_with(setup, |world| {
+        let (listener, _, other) = begin(world);
+        world.obstruct(Fate::Lost, FOREVER, is_delivery);
+        publish_at(world, other, 1);
+        world.say(listener, "UNSUBSCRIBE");
+        expect_closed(world, listener);
+        assert_eq!(world.heard(listener).len(), 1);
+    });
+}
+
+#[test]
+fn a_pipeline_of_unsubscriptions_does_not_wait_for_two_silent_nodes() {
+    play_with(setup, |world| {
+        let (listener, subscriber, _) = begin(world);
+        let silent = Vec::from_iter(world.nodes().filter(|&it| it != subscriber).take(2));
+        world.obstruct(Fate::Lost, FOREVER, move |it| {
+            silent.contains(&it.from) && matches!(it.message, Message::PubSub(_))
+        });
+        (0..500).for_each(|it| world.say(listener, &format!("UNSUBSCRIBE other{it}")));
+        assert!(world.run_until(SECOND / 4, |it| it.heard(listener).len() == 501));
     });
 }
 
