@@ -800,3 +800,4 @@ Each file lists the changes and their verdicts. Their second and third readers a
 - [dates-by-proof.md](changed-fault-tests/dates-by-proof.md)
 - [margin-for-the-clocks.md](changed-fault-tests/margin-for-the-clocks.md)
 - [dead-logs.md](changed-fault-tests/dead-logs.md)
+- [messages-and-stalls.md](changed-fault-tests/messages-and-stalls.md)

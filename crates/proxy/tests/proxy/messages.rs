@@ -600,7 +600,7 @@ fn a_subscriber_is_counted_once_it_is_confirmed_although_its_feed_was_held_up() 
     assert_eq!(counts, "*2 $4 news :1 :1");
 }
 
-/// The nodes have the message when they answer its publisher, and it is still on its way to the subscriber's proxy.
+/// The node has answered the publisher, and the message is still on the feed, ahead of whatever the node says next.
 #[test]
 fn a_subscriber_that_leaves_first_gets_a_confirmed_message_that_is_on_its_way() {
     for (command, reply) in [
@@ -608,16 +608,16 @@ fn a_subscriber_that_leaves_first_gets_a_confirmed_message_that_is_on_its_way() 
         ("RESET", "+RESET"),
         ("QUIT", "+OK"),
     ] {
-        let rig = Rig::new(1, |_| None);
+        let is_on_its_way = Arc::new(AtomicBool::new(false));
+        let comes = is_on_its_way.clone();
+        let rig = Rig::new(1, move |it| {
+            (it.command == "PING" && comes.swap(false, SeqCst))
+                .then(|| ">3\r\n+message\r\n+news\r\n+hello\r\n+PONG".into())
+        });
         let mut subscriber = rig.connect();
         subscriber.ask("SUBSCRIBE news", 1);
-        let feed = rig.await_request("subscribe news", 0);
-        let message = b">3\r\n+message\r\n+news\r\n+hello\r\n";
-        feed.write(&message[..10]);
-        subscriber.ask(command, 0);
-        sleep(Duration::from_millis(10));
-        feed.write(&message[10..]);
-        assert!(subscriber.read(1).contains("hello"), "{command}");
+        is_on_its_way.store(true, SeqCst);
+        assert!(subscriber.ask(command, 1).contains("hello"), "{command}");
         assert!(subscriber.read(1).contains(reply), "{command}");
     }
 }
