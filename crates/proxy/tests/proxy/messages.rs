@@ -617,7 +617,8 @@ fn a_subscriber_that_leaves_first_gets_a_confirmed_message_that_is_on_its_way() 
         let mut subscriber = rig.connect();
         subscriber.ask("SUBSCRIBE news", 1);
         is_on_its_way.store(true, SeqCst);
-        assert!(subscriber.ask(command, 1).contains("hello"), "{command}");
-        assert!(subscriber.read(1).contains(reply), "{command}");
+        let heard = subscriber.ask(command, 2);
+        let rest = heard.strip_prefix("*3 +message +news +hello ");
+        assert!(rest.is_some_and(|it| it.contains(reply)), "{heard}");
     }
 }
