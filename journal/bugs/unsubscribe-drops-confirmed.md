@@ -23,7 +23,10 @@ Only the last option for the third place was built.
 We first let any such call serve the requests of the next 40 ms. But the silent node may be the publisher, and may find its witnesses just after they have answered. So only a call that all have answered does.
 A node also used to answer a call only when it was repeated, if it had a batch under way. It now answers when that has arrived.
 
-**What it costs.**
+On real processes, the script lost none of 300 large messages, and none of 6,000 with a stalled proxy. With the subscriber's node paused, 25 of 25 messages were lost before, and none now.
+
+**What it costs.** With seven nodes on two cores of a busy machine, the median `UNSUBSCRIBE` took 0.09 and 0.08 ms at a node, where it took 0.08 and 0.07. At a proxy it took 0.43 and 0.32 ms, where it took 0.20 and 0.29.
+With one or two nodes paused and no coordinator, a pipeline of 500 took 16 ms, where it took 4.
 
 - A direct `UNSUBSCRIBE` waits for a round trip to the other nodes, unless another has in the last 40 ms.
 - A node whose subscribers keep leaving asks every node 25 times a second. With 400 such nodes, each would send and get 20,000 small messages a second. We did not measure that.

@@ -381,8 +381,10 @@ pub fn may_leave(request: &mut Request) -> Outcome<bool> {
 /// Returns false if it has waited in vain.
 fn await_confirmed(request: &mut Request) -> Outcome<bool> {
     let wait = match std::mem::take(&mut request.session.front.stage) {
-        Stage::Unsubscribing(wait) => wait,
         _ if request.shared.feature_level < Some(FeatureLevel::RELEASE_0_6) => return Ok(true),
+        // It has yet to join again, and until then is sent nothing and calls no roll.
+        _ if request.host.myself().is_none() => return Ok(false),
+        Stage::Unsubscribing(wait) => wait,
         _ => Wait::Others(request.clock.now),
     };
     match request.shared.pubsub.advance(wait) {
