@@ -9,6 +9,7 @@ A name such as `disk/dead_disk_counts` is that of a script from one of those. [T
 
 Many of these have [a test that is expected to fail](../../testing/expected-failures.md).
 
+- [left-by-the-new-follow](left-by-the-new-follow.md): Faults of the rebuilt `follow`, of which two are left
 - [reads-counted-late](reads-counted-late.md): A test compared a count of reads that was still on its way
 - [left-by-the-new-follow](left-by-the-new-follow.md): Six faults of the rebuilt `follow`
 - [scars-after-the-ending](scars-after-the-ending.md): Slots were refused again after `torn` had ended all refusals
@@ -34,7 +35,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [future-watermark](future-watermark.md): After all clocks had been fast, writes within ONCE were refused, or no key expired, until that time had really come
 - [halves-without-a-trace](halves-without-a-trace.md): After `accept-loss`, a deletion can outlast the rest of its transaction
 - [hard-numbers](hard-numbers.md): Numbers that are slow to parse held a node for seconds
-- [large-unread-write-dropped](large-unread-write-dropped.md): A large unread write is left out for an earlier write
+- [flush-leaves-moved-data](flush-leaves-moved-data.md): A flush said OK and left data that was moved meanwhile
 - [heir-cannot-read](heir-cannot-read.md): An heir that could not read the dead log kept its slots
 - [hot-key-crowd](hot-key-crowd.md): A crowd's requests across slots for one hot key collapse
 - [innocent-request-given-up](innocent-request-given-up.md): Plain writes got `-INDOUBT` within 3 s when partitions had many masters declared dead
@@ -108,6 +109,8 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [unsubscribe-drops-confirmed](unsubscribe-drops-confirmed.md): `UNSUBSCRIBE` dropped confirmed messages
 - [later-pop-takes-offered-job](later-pop-takes-offered-job.md): A later pop took the job that was offered to an earlier one
 - [stall-changes-order](stall-changes-order.md): A node's stall changed the order of writes
+- [replace-after-a-switch](replace-after-a-switch.md): A new `follow --replace` overwrote a cluster in use
+- [unfenced-replicas](unfenced-replicas.md): A switch succeeded with replicas of the source unfenced
 - [dates-of-a-lagging-master](dates-of-a-lagging-master.md): An abandoned write undoes one that a master with a lagging clock has confirmed
 - [large-trade-never-ends](large-trade-never-ends.md): A large request across slots never ended on a busy machine
 - [only-room-is-shunned](only-room-is-shunned.md): Slots waited although a shunned node had room for them
@@ -120,6 +123,8 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [minority-sets-the-pace](minority-sets-the-pace.md): A minority of fast clocks took the date ahead while right machines were down
 - [given-up-three-ways](given-up-three-ways.md): Clients that had hardly waited were taken to have given up
 - [goodbye-is-not-seen](goodbye-is-not-seen.md): Under TLS, a close by `close_notify` was not seen
+- [large-unread-write-dropped](large-unread-write-dropped.md): A large unread write was left out for an earlier write
+- [setting-undone](setting-undone.md): An abandoned `CONFIG SET` undid a later one
 - [hasty-change-of-functions](hasty-change-of-functions.md): A change of functions whose client had closed at once undid a confirmed one
 - [hidden-pause-keeps-client](hidden-pause-keeps-client.md): A hidden pause kept a client present that had left
 - [convoy-word](convoy-word.md): A script ran six times if its own error began with `CONVOY`

@@ -5,6 +5,7 @@ use crate::arguments::{Args, integer};
 use crate::host::Host;
 use crate::outcome::{Cause, NO_MAP, Outcome, SYNTAX, Stop, refused};
 use crate::request::Request;
+use crate::view::Effects;
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::message::encode;
 use scatterback_protocol::side::Permit;
@@ -12,12 +13,11 @@ use scatterback_protocol::witness::{Consent, Names, Ruling, Witness};
 use scatterback_protocol::{COPIES, LogId, NodeId, Slot, Time};
 use std::time::Duration;
 
-/// Each consent costs six datagrams. A master that is asked for more than this has so many reads in each turn that
-/// its own rounds are cheaper (journal/witnesses.md).
-const CONSENTS_MAX: u32 = 6_400;
-const PERIOD: Duration = Duration::from_millis(100);
 /// A pause goes unseen if it is under a 64th of the time since the master last heard its jurors' clocks.
 pub const UNHEARD_MAX: Duration = Duration::from_millis(64);
+/// A question may reach its witness this much sooner or later than the reads reach their master. The sender cannot tell
+/// that from a pause, so the master itself confirms each read that so short a pause could change.
+const LEEWAY: Duration = Duration::from_millis(20);
 
 /// A backup of the head, as its master knows it.
 #[derive(Clone, Copy)]
@@ -26,13 +26,6 @@ pub struct Juror {
     pub incarnation: LogId,
     /// As in [`Consent::clocks`].
     pub clock: (u64, u64),
-}
-
-#[derive(Default)]
-pub struct Consents {
-    /// How many requests this process has let their senders have confirmed.
-    pub requests: u64,
-    period: (Time, u32),
 }
 
 /// What `CLIENT WITNESS` names ahead of some reads.
@@ -71,24 +64,21 @@ impl Plea {
         let is_right = self.names(permit.log, permit.witnesses.map(|it| it.incarnation));
         (permit.may_consent && is_right).then(|| Consent {
             at: permit.clock.now.0,
-            clocks: std::array::from_fn(|it| permit.expected(it, (now, now))),
+            clocks: std::array::from_fn(|it| with_leeway(permit.expected(it, (now, now)))),
         })
     }
 }
 
-impl Consents {
-    /// So many consents were given, for so many requests.
-    pub fn add(&mut self, consents: u32, requests: u64) {
-        self.period.1 += consents;
-        self.requests += requests;
-    }
+fn with_leeway((least, most): (u64, u64)) -> (u64, u64) {
+    let leeway = LEEWAY.as_nanos() as u64;
+    (least.saturating_sub(leeway), most.saturating_add(leeway))
+}
 
-    pub(crate) fn has_room(&mut self, now: Time) -> bool {
-        if now >= self.period.0 + PERIOD {
-            self.period = (now, 0);
-        }
-        self.period.1 < CONSENTS_MAX
-    }
+/// Whether a read at that time has shown something alive that a pause within the leeway could have ended.
+#[inline]
+pub fn ends_within_leeway(effects: &Effects, wall_ms: u64) -> bool {
+    (effects.first_expiry_ms).is_some_and(|it| it <= wall_ms + LEEWAY.as_millis() as u64)
+        && !Mutant::LeewayIgnoresDeadlines.is_on()
 }
 
 /// A connection's id is its number, so it gets no other's.
@@ -103,12 +93,12 @@ pub fn pass(request: &mut Request) -> Outcome {
 pub fn rule(request: &mut Request, count: &[u8], log: &[u8], named: [&[u8]; COPIES]) -> Outcome {
     let plea = Plea::parse(count, log, named)?;
     let (host, now) = (&mut *request.host, request.clock.now);
-    let ruling = match request.shared.may_consent(now) {
+    let ruling = match request.shared.may_consent() {
         true => ruling(host, plea, now).unwrap_or(Ruling::Later),
         false => Ruling::Rest,
     };
     if let Ruling::Consent(_) = ruling {
-        request.shared.consents.add(1, plea.count.into());
+        request.shared.witnessed += u64::from(plea.count);
         request.session.freshness.leave_to_witnesses(plea.count);
         if host.confirmed_at() + UNHEARD_MAX < now {
             host.ask_confirmation(host.next_ticket());
@@ -123,7 +113,7 @@ fn ruling(host: &dyn Host, plea: Plea, now: Time) -> Option<Ruling> {
     let mut jurors = host.witnesses().filter(|_| host.knows_time())?;
     jurors.sort_unstable_by_key(|it| it.incarnation);
     if plea.names(own, jurors.map(|it| it.incarnation)) {
-        let clocks = jurors.map(|it| it.clock);
+        let clocks = jurors.map(|it| with_leeway(it.clock));
         return Some(Ruling::Consent(Consent { at: now.0, clocks }));
     }
     let [a, b, c] = jurors.map(|it| {
