@@ -5,7 +5,6 @@ use crate::giving_up::await_clients;
 use crate::late::{NEW, PATIENCE};
 use crate::rig::{self, sleep};
 use crate::yielding::send_and_close;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
