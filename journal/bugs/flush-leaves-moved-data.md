@@ -26,6 +26,10 @@ Only the answer is relied on. The wait serves to end the rounds, and lapses by i
 
 **The cost.** Each flush asks each range once more. Beside carriers, its median went from 9 to 18 ms to 39 to 58 ms, and the worker's longest wait from 20 ms to 30 to 60 ms. A write notes the time if it is a carrier, and compares one time.
 
+**Attacked.** Beside nine writers of pipelines, scripts, transactions and large unions, each flush held them for the whole half second. The unions ran as jobs, which were exempt, so now a job waits before it begins.
+The median flush then took 0.15 s where 1ab5973c took 0.09, and the writers' longest wait was 0.1 s where it was 0.08. Three flushes at once end each other's waits, so that writers waited up to 0.5 s. None got an error.
+With a node killed within 40 ms of each, 12 of 12 flushes left nothing. A proxy or nodes of release 0.6.0 behave as before.
+
 **What remains.** A longer flush, a direct one, and one whose client has ended its input are as before (`known_bug_a_direct_flush_leaves_what_is_moved_into_a_key_that_it_has_passed`).
 
 **The tests** are the client port's `carriers`, and the proxy's `a_flush_is_made_again_at_all_masters_until_no_carrier_has_run_beside_it`.

@@ -36,6 +36,7 @@ The simulator and the models have no TLS.
 
 **The errors of loaders** began when half of a proxy's buffer memory was in use, or three quarters of a node's. Those bounds came from the time when acknowledgements could stand in for the search.
 Under TLS it may now go on to fifteen sixteenths, and no client takes more than it leaves. In `tls_stayer`, a proxy with over half in use gave 17,511 `-LATE` and now none. A node with 72% in use gives none.
+With 24 loaders at a proxy of 64 MiB and nothing else, 88878fe3 gave 238, 1ab5973c 16,791, and now there are none. Each figure is from one run.
 With 97% in use it still refuses three quarters, where 88878fe3 refused 28 writes (`known_bug_a_loader_under_tls_is_refused_when_no_memory_is_left`). Only reading can find a goodbye, and to wait for memory was the stall above.
 The tests are `a_loader_under_tls_is_searched_for_its_goodbye_although_most_memory_is_taken` and the proxy's `so_has_a_loader_whose_input_takes_most_of_the_memory_that_is_left`.
 

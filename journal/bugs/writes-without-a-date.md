@@ -16,6 +16,7 @@ The review proposed to move only the table of offsets, into `protocol`. That wou
 **The cost.** A proxy or client that starts while no node is sure of the time serves only reads until one is. One that has ever had a reading goes on.
 
 **What is left.** A door that hides a pause between a write's arrival and its very first reading dates that write too late by the pause. It sees the same as when there was no pause, and the only safe date would drop every unread write of a start.
+We looked at it again and left it. The other way out is not to listen until the time is known, which would stop reads too.
 It is among [the known issues](../../docs/known-issues.md).
 
 **The tests** are the proxy's `while_no_node_tells_the_time_a_write_waits_and_then_keeps_its_date`, and the client's `no_write_is_sent_without_a_stamp_where_writes_have_dates` and `its_stamps_follow_the_clusters_clock_back`.

@@ -60,11 +60,12 @@ pub fn inslots(request: &mut Request) -> Outcome {
         }
         command = rest;
     }
-    if let [word, ms] = command
+    if let [word, ms @ ..] = command
+        && ms.len() <= 1
         && Keyword::new(word).as_str() == "carriers"
         && first <= last
     {
-        return carriers::carriers(request, SlotRange { first, last }, ms);
+        return carriers::carriers(request, SlotRange { first, last }, ms.first().copied());
     }
     let mut yields_to = None;
     if let [word, stamp, rest @ ..] = command

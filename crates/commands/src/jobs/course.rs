@@ -13,6 +13,7 @@ use crate::shared::Shared;
 use crate::view::FRESH_BYTE_WORK;
 use crate::waits::{BACKED_UP, BACKLOG_MAX, HOLD_MAX, WAITED_IN_VAIN};
 use crate::written::admission;
+use crate::written::carriers;
 use bytesize::ByteSize;
 use scatterback_keyspace::loan::{CALLED_IN, Loan, Terms};
 use scatterback_keyspace::plan::Sizes;
@@ -172,6 +173,9 @@ fn perform_as_job<'a>(
     let mut job = match request.session.front.job.as_ref().and_then(take) {
         Some(job) => job,
         None if request.session.is_shared || task.must_be_short() => return Err(refused(ALONE)),
+        None if carriers::must_wait(request) && carriers::may_become_one(request, task) => {
+            return Err(Stop::Held(slot.unwrap_or_default(), Cause::Kept));
+        }
         None => Job::begin(request, slot),
     };
     job.client = request.session.origin.client;

@@ -2,6 +2,7 @@
 //! key by key. So a proxy asks afterwards whether any has run, and if so, flushes again while they wait.
 
 use crate::arguments::integer;
+use crate::jobs::Task;
 use crate::outcome::{Cause, Outcome, SYNTAX, Stop};
 use crate::request::Request;
 use scatterback_protocol::{Slot, SlotRange, Time};
@@ -16,18 +17,19 @@ pub struct Carriers {
     wait_until: Time,
 }
 
-/// `INSLOTS first last CARRIERS ms`. They are to wait for so long from now on. Answers how many microseconds ago the
+/// `INSLOTS first last CARRIERS [ms]`. They are to wait for so long from now on. Answers how many microseconds ago the
 /// last may have run.
-pub fn carriers(request: &mut Request, slots: SlotRange, ms: &[u8]) -> Outcome {
+pub fn carriers(request: &mut Request, slots: SlotRange, ms: Option<&[u8]>) -> Outcome {
     let flush = Command::named(b"flushall").ok_or(SYNTAX)?;
     (flush.permit(&[b"flushall"], request.session.role)).map_err(Stop::Refused)?;
-    let wait = Duration::from_millis(integer(ms)?.try_into().map_err(|_| SYNTAX)?);
+    let wait_ms = ms.map(|it| integer(it)?.try_into().map_err(|_| SYNTAX));
+    let wait = wait_ms.transpose()?.map(Duration::from_millis);
     for slot in slots.iter() {
         request.admit(slot)?;
     }
     request.admit_whole_slot(slots.first)?;
     let (now, carriers) = (request.clock.now, &mut request.shared.written.carriers);
-    carriers.wait_until = now + wait.min(WAIT_MAX);
+    carriers.wait_until = wait.map_or(carriers.wait_until, |it| now + it.min(WAIT_MAX));
     // A trade locks the key that it writes before it frees the one that it has read.
     let last = match request.host.log().locks.has_writer() {
         true => now,
@@ -46,6 +48,12 @@ fn is_carrier(request: &Request) -> bool {
             .tally
             .command
             .is_some_and(|it| it.keys != Keys::First)
+}
+
+/// The same for a job that has yet to begin.
+pub fn may_become_one(request: &Request, task: Task) -> bool {
+    matches!(task, Task::Transaction(..))
+        || (request.tally.command).is_some_and(|it| it.writes && it.keys != Keys::First)
 }
 
 /// Goes before such a write takes effect. One that holds keys already goes on, since the flush would wait for it.

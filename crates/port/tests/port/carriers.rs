@@ -4,7 +4,8 @@ use crate::rig::Rig;
 use scatterback_protocol::Slot;
 use scatterback_protocol::machine::{ClientId, ClientPort};
 
-const CARRIERS: [&str; 6] = [
+const CARRIERS: [&str; 7] = [
+    "EVAL \"for i = 1, 2e5 do end return redis.call('COPY', 'k', '{k}2')\" 1 k",
     "RENAME k {k}2",
     "COPY k {k}2",
     "MULTI;COPY k {k}2;EXEC",
@@ -68,6 +69,14 @@ fn they_wait_until_they_are_let_go_or_for_the_time_given_and_other_writes_do_not
             "{request}"
         );
     }
+}
+
+#[test]
+fn to_ask_without_a_time_lets_none_go() {
+    let rig = &mut rig();
+    age_us(rig, 500);
+    assert_eq!(rig.ask("INSLOTS 0 16383 CARRIERS"), ":1000000");
+    assert_eq!(run(rig, CARRIERS[1]), "");
 }
 
 #[test]

@@ -97,11 +97,11 @@ impl Flush<'_> {
         let reply = self.cover_all(None).await?;
         if cluster.home.has_reached(FeatureLevel::RELEASE_0_7)
             && began.elapsed() < CARRIERS_WAIT
-            && self.has_carrier_run(began, Duration::ZERO).await == Some(true)
+            && self.has_carrier_run(began, None).await == Some(true)
             && self.sign_of_life(None).await.is_some()
         {
             let result = self.outrun_carriers().await;
-            self.has_carrier_run(began, Duration::ZERO).await;
+            self.has_carrier_run(began, Some(Duration::ZERO)).await;
             result?;
         }
         Ok(reply)
@@ -111,7 +111,7 @@ impl Flush<'_> {
         let end = Instant::now() + CARRIERS_WAIT;
         let is_needed = async |since| {
             let wait = end - Instant::now();
-            !wait.is_zero() && self.has_carrier_run(since, wait).await == Some(true)
+            !wait.is_zero() && self.has_carrier_run(since, Some(wait)).await == Some(true)
         };
         let mut began = self.origin.arrived;
         while is_needed(began).await {
@@ -132,9 +132,10 @@ impl Flush<'_> {
     }
 
     /// Further ones are to `wait` for so long. None if a master does not say in time.
-    async fn has_carrier_run(&self, since: Instant, wait: Duration) -> Option<bool> {
-        let (wait_ms, mut has_run) = (wait.as_millis().to_string(), false);
-        let args: Args = &[b"CARRIERS", wait_ms.as_bytes()];
+    async fn has_carrier_run(&self, since: Instant, wait: Option<Duration>) -> Option<bool> {
+        let (wait_ms, mut has_run) = (wait.map(|it| it.as_millis().to_string()), false);
+        let words = ["CARRIERS"].into_iter().chain(wait_ms.as_deref());
+        let args = &Vec::from_iter(words.map(str::as_bytes));
         let asked = in_all_ranges(&self.pipeline.host.cluster, self.origin, args, |reply| {
             let age = Duration::from_micros(frames::integer(reply)?.try_into().ok()?);
             has_run |= age <= since.elapsed();

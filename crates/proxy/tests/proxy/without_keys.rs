@@ -73,8 +73,8 @@ fn a_flush_is_made_again_at_all_masters_until_no_carrier_has_run_beside_it() {
                 flushes.fetch_add(1, SeqCst);
                 return Some("+OK".into());
             }
-            let (_, wait_ms) = it.command.split_once("CARRIERS ")?;
-            asked.store(wait_ms.parse().unwrap(), SeqCst);
+            let (_, wait_ms) = it.command.split_once("CARRIERS")?;
+            asked.store(wait_ms.trim().parse().unwrap_or(0), SeqCst);
             let has_run = it.node == 1 && flushes.load(SeqCst) <= 2 * rounds;
             Some(if has_run { ":0" } else { ":60000000" }.into())
         });

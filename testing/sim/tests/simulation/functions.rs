@@ -265,6 +265,39 @@ pub fn a_client_leaves_at_once(world: &mut World) {
     assert_everywhere(world, "f", 2);
 }
 
+/// Both propose for the same revision, and the second then takes the first one's for a rival's.
+#[test]
+#[should_panic = "f should give 2"]
+fn known_bug_of_two_closed_clients_at_one_node_the_earlier_load_wins() {
+    play_with(setup, |world| {
+        let node = world.nodes().start;
+        hinder_proposals(world, node, Fate::Delayed(SECOND / 50), SECOND / 10);
+        for number in [1, 2] {
+            let client = begin_load(world, node, "", "f", number);
+            world.run_for(SECOND / 200);
+            world.hang_up(client);
+            world.run_for(SECOND / 1000);
+        }
+        world.run_for(2 * SECOND);
+        assert_everywhere(world, "f", 2);
+    });
+}
+
+#[test]
+#[should_panic = "g should give 1"]
+fn known_bug_an_unread_load_is_left_out_for_one_of_another_library() {
+    play_with(setup, |world| {
+        let node = world.nodes().start;
+        hinder_proposals(world, node, Fate::Lost, SECOND / 2);
+        let client = begin_load(world, node, "", "g", 1);
+        world.run_for(SECOND / 200);
+        world.hang_up(client);
+        assert!(matches!(load(world, node + 1, 2), Reply::Bulk(_)));
+        world.run_for(2 * SECOND);
+        assert_everywhere(world, "g", 1);
+    });
+}
+
 #[test]
 fn all_changes_of_a_client_that_has_left_at_once_are_made_if_no_other_meets_them() {
     play_with(setup, |world| {
