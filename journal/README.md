@@ -53,6 +53,7 @@ master's keys waited until its whole log had been replayed.
 - [under-stress.md](under-stress.md): overload, a shared disk, large values, and the pace of background copies
 - [moves-under-overload.md](moves-under-overload.md): putting off rebalancing while masters are overloaded, so that reads go on
 - [witnesses.md](witnesses.md): a safe read in one round trip, whose sender asks the head's backups beside it
+- [witnesses-under-load.md](witnesses-under-load.md): keeping that one round trip at a busy sender, and on an uneven link
 - [jury.md](jury.md): two spares for each head, a lease of 40 ms, and trying a disk before changing to it
 - [late-backups.md](late-backups.md): replacing a backup that is 5 ms late, against waiting for any three of four
 - [old-disks.md](old-disks.md): finding out disks that have gone back in time
@@ -167,6 +168,7 @@ master's keys waited until its whole log had been replayed.
 - [speed.md](speed.md): where the time goes, and the aims that we miss
 - [saved-reads.md](saved-reads.md): why a read need not wait for another client's write
 - [busy-polling.md](busy-polling.md): when a node polls instead of sleeping
+- [budget-of-cores.md](budget-of-cores.md): why polling switched itself off, the rule that replaced it, and what each thread earns
 - [port-threads.md](port-threads.md): one writer, and threads that own sockets and answer reads; why not several masters
 - [send-thread.md](send-thread.md): a second thread for sends, and when it does harm
 - [io-threads.md](io-threads.md): a pool of such threads, and fewer that poll, neither of which we kept
