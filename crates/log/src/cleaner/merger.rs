@@ -2,6 +2,7 @@
 
 use super::Candidates;
 use super::merge::{Merge, Progress};
+use crate::disk_bound::garbage_allowed;
 use crate::disk_log::DiskLog;
 use crate::memory::{Backpressure, Memory};
 use crate::store::{BufferId, Buffers, Handle, SlotGroup, Stage, Store};
@@ -10,9 +11,6 @@ use crate::turn::Turn;
 use scatterback_probes::Mutant;
 use std::collections::{BTreeSet, VecDeque};
 
-/// Merging starts when the garbage on disk is this share of the live entries. See
-/// `journal/cleaning.md`.
-const DISK_GARBAGE_PERCENT: usize = 20;
 /// More merges than this would only queue up behind each other on the backups' disks.
 const MERGES_PENDING_MAX: usize = 4;
 /// A replay may go over 2% beyond the capacity. Tombstones can count on one part in this many of the
@@ -121,7 +119,7 @@ impl Merger {
         is_last_resort: bool,
     ) -> Backlog {
         let garbage = disk_log.garbage_bytes(memory);
-        let share = memory.store.entry_bytes / 100 * DISK_GARBAGE_PERCENT;
+        let share = garbage_allowed(memory.store.entry_bytes, memory.limits.segment_bytes);
         let mut allowed = share.max(2 * memory.limits.segment_bytes);
         if Mutant::NoDiskCleaning.is_on() {
             allowed = usize::MAX;
