@@ -4,12 +4,30 @@
 //! jumps down: a log that is over its target, after deletions or a recovery, may add half of what each merge frees.
 //! See `journal/cleaning.md`.
 
-/// Merging starts at 20%. The rest is for the record and the merges that end a little after the bound is met.
-const GARBAGE_PERCENT: usize = 28;
+/// The log stays within this share beyond its live entries.
+const GARBAGE_PERCENT: usize = 30;
+/// Writes wait a little earlier, since a record and some merges end after the bound is met.
+const OVERSHOOT_SEGMENTS: usize = 4;
+/// Merging starts earlier still, by the garbage of the merges that may be waiting for their copies.
+const LAG_SEGMENTS: usize = 12;
 /// A small log needs this much for its merges to overlap.
 const GARBAGE_SEGMENTS: usize = 16;
 /// However slow the copies are, writes may add a segment in this time.
 const TRICKLE_MS: u64 = 2000;
+
+fn garbage_max(live: usize, segment_bytes: usize) -> usize {
+    let percent = live / 100;
+    GARBAGE_PERCENT * percent - (OVERSHOOT_SEGMENTS * segment_bytes).clamp(percent, 2 * percent)
+}
+
+/// The garbage at which merging starts: from 20% of the live entries in a small log, to 27% in a large one. It is as much
+/// as the bound allows, since fuller segments cost far more to clean. See `journal/bytes-written.md`.
+#[inline]
+pub(crate) fn garbage_allowed(live: usize, segment_bytes: usize) -> usize {
+    let percent = live / 100;
+    garbage_max(live, segment_bytes)
+        - (LAG_SEGMENTS * segment_bytes).clamp(2 * percent, 8 * percent)
+}
 
 pub(crate) struct DiskBound {
     segment_bytes: usize,
@@ -45,7 +63,8 @@ impl DiskBound {
     /// The log has `bytes` on disk. Waiting is of use only if it `awaits_copies`.
     #[inline]
     pub fn review(&mut self, (bytes, live): (usize, usize), awaits_copies: bool, now_ms: u64) {
-        let garbage = (live / 100 * GARBAGE_PERCENT).max(GARBAGE_SEGMENTS * self.segment_bytes);
+        let garbage =
+            garbage_max(live, self.segment_bytes).max(GARBAGE_SEGMENTS * self.segment_bytes);
         self.target_bytes = live + garbage;
         let elapsed = now_ms.saturating_sub(std::mem::replace(&mut self.reviewed_ms, now_ms));
         if self.is_lifted || !awaits_copies {
@@ -76,21 +95,28 @@ mod tests {
     }
 
     #[test]
+    fn the_larger_a_log_the_later_its_merges_start() {
+        let percents =
+            [50, 150, 300, 600, 7500].map(|it| garbage_allowed(it * 1000, 1000) / (it * 10));
+        assert_eq!(percents, [20, 20, 24, 27, 27]);
+    }
+
+    #[test]
     fn deletions_hold_up_no_write_and_merges_then_tighten_the_bound() {
         let mut bound = bound_at(1_200_000, 1_000_000);
         bound.review((1_200_000, 100_000), true, 0);
-        assert_eq!(bound.bytes_max, 1_280_000);
+        assert_eq!(bound.bytes_max, 1_290_000);
         bound.note_revision(1_200_000, 1_000_000);
-        assert_eq!(bound.bytes_max, 1_180_000);
+        assert_eq!(bound.bytes_max, 1_190_000);
     }
 
     #[test]
     fn copies_that_are_stuck_let_writes_trickle_and_a_recovery_lets_them_run() {
         let mut bound = bound_at(1_200_000, 1_000_000);
-        bound.review((1_280_400, 1_000_000), true, 500);
-        assert!(bound.is_exceeded_by(1_280_400));
-        bound.review((1_280_400, 1_000_000), true, 1000);
-        assert!(!bound.is_exceeded_by(1_280_400));
+        bound.review((1_290_400, 1_000_000), true, 500);
+        assert!(bound.is_exceeded_by(1_290_400));
+        bound.review((1_290_400, 1_000_000), true, 1000);
+        assert!(!bound.is_exceeded_by(1_290_400));
         bound.is_lifted = true;
         bound.review((1_500_000, 1_000_000), true, 1000);
         assert!(!bound.is_exceeded_by(1_501_000) && !bound.is_near(1_503_000));
