@@ -13,6 +13,8 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [reads-counted-late](reads-counted-late.md): A test compared a count of reads that was still on its way
 - [left-by-the-new-follow](left-by-the-new-follow.md): Six faults of the rebuilt `follow`
 - [scars-after-the-ending](scars-after-the-ending.md): Slots were refused again after `torn` had ended all refusals
+- [repairs-on-filled-disks](repairs-on-filled-disks.md): Repairs on filled disks stop deletes, and use up the reserve
+- [one-crash-closes-subscribers](one-crash-closes-subscribers.md): One crash closed the subscribers of a channel with several publishing masters
 - [repairs-on-filled-disks](repairs-on-filled-disks.md): Repairs on filled disks stopped deletes, and used up the reserve
 - [open-since-0.6.0](open-since-0.6.0.md): Bugs of 0.6.0 that have only an expected failure
 - [all-survivors-are-sources](all-survivors-are-sources.md): Slots that every survivor had handed on got no owner when their last owner died
@@ -105,6 +107,9 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 
 ## Fixed
 
+- [unsubscribe-drops-confirmed](unsubscribe-drops-confirmed.md): `UNSUBSCRIBE` dropped confirmed messages
+- [later-pop-takes-offered-job](later-pop-takes-offered-job.md): A later pop took the job that was offered to an earlier one
+- [stall-changes-order](stall-changes-order.md): A node's stall changed the order of writes
 - [copies-outrun-the-map](copies-outrun-the-map.md): Quick copies used up the reserve before the map told of it
 - [keeper-not-told](keeper-not-told.md): A node that kept only a key directory was not told that its log had retired
 - [replace-after-a-switch](replace-after-a-switch.md): A new `follow --replace` overwrote a cluster in use
