@@ -599,3 +599,26 @@ fn a_subscriber_is_counted_once_it_is_confirmed_although_its_feed_was_held_up() 
     let counts = rig.connect().ask("PUBSUB NUMSUB news;PUBLISH news 1", 2);
     assert_eq!(counts, "*2 $4 news :1 :1");
 }
+
+/// The node has answered the publisher, and the message is still on the feed, ahead of whatever the node says next.
+#[test]
+fn a_subscriber_that_leaves_first_gets_a_confirmed_message_that_is_on_its_way() {
+    for (command, reply) in [
+        ("UNSUBSCRIBE", "unsubscribe"),
+        ("RESET", "+RESET"),
+        ("QUIT", "+OK"),
+    ] {
+        let is_on_its_way = Arc::new(AtomicBool::new(false));
+        let comes = is_on_its_way.clone();
+        let rig = Rig::new(1, move |it| {
+            (it.command == "PING" && comes.swap(false, SeqCst))
+                .then(|| ">3\r\n+message\r\n+news\r\n+hello\r\n+PONG".into())
+        });
+        let mut subscriber = rig.connect();
+        subscriber.ask("SUBSCRIBE news", 1);
+        is_on_its_way.store(true, SeqCst);
+        let heard = subscriber.ask(command, 2);
+        let rest = heard.strip_prefix("*3 +message +news +hello ");
+        assert!(rest.is_some_and(|it| it.contains(reply)), "{heard}");
+    }
+}
