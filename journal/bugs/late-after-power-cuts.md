@@ -35,6 +35,7 @@ A request took such a key for alive. Now it waits until the lower bound has pass
 
 **Cost.** Such a request waits for up to the width of the bounds, and at most 0.1 s. With bounds under 1 ms nothing waits.
 
-**Left.** Jobs and requests across slots do not wait. An era that begins before most nodes are back has no step.
+**Left.** Jobs and requests across slots do not wait. An era that begins before most nodes are back, or while their reports are still slow, has no step or too small a one.
+Two scenes for the simulator failed to make the anchors lag, because one quick report is enough for a close anchor. So the step has only a unit test and the audit.
 
-**Tests.** `dates_make_up_for_anchors_from_slow_reports_and_lifetimes_do_not` (mutant `DatesLagWithAnchors`), `a_request_waits_for_a_deadline_that_lies_between_the_bounds` (mutant `AliveBetweenBounds`), and `a_pipeline_waits_once_for_the_deadlines_that_may_have_passed_before_it_came`.
+**Tests.** `dates_make_up_for_anchors_from_slow_reports_and_lifetimes_do_not`, `a_request_waits_for_a_deadline_that_lies_between_the_bounds` (mutant `AliveBetweenBounds`), and `a_pipeline_waits_once_for_the_deadlines_that_may_have_passed_before_it_came`.

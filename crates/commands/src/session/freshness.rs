@@ -11,20 +11,21 @@ use crate::host::Host;
 use scatterback_probes::Mutant;
 use scatterback_protocol::Time;
 use scatterback_spec::Command;
+use std::collections::VecDeque;
 
 /// A request that does this much work takes about as long as a confirmation.
 const COSTLY_WORK: usize = 128 << 10;
 /// A request that reads `TIME` waits for the confirmation of so many deadlines, one after another.
 const DEADLINES_AWAITED: u8 = 2;
+/// Further arrivals share the ticket of the last.
+const LATER_MAX: usize = 32;
 
 #[derive(Default)]
 pub struct Freshness {
-    /// The input that has the front request, and all that has come since.
+    /// The input that has the front request, and whether that had arrived before the last append.
     front: Batch,
-    newest: Batch,
-    /// Whether each of those had arrived before the last append.
     is_front_behind_write: bool,
-    is_newest_behind_write: bool,
+    later: Option<Box<Later>>,
     /// Since then, a command that could have written has done much work and only read.
     had_costly_read: bool,
     /// So many requests, from the front one on, are confirmed by their sender (rule: witnesses-vouch).
@@ -45,6 +46,11 @@ struct Patience {
     is_spent: bool,
 }
 
+/// The same for each arrival since. On a connection that many callers share, each read thus waits only for the first
+/// question after its own arrival.
+#[derive(Default)]
+struct Later(VecDeque<(Batch, bool)>);
+
 #[derive(Clone, Copy, Default)]
 struct Batch {
     /// Where in the whole stream it ends.
@@ -57,23 +63,30 @@ impl Freshness {
     #[inline]
     pub fn note_input(&mut self, (front_end, end): (usize, usize), host: &dyn Host) {
         self.patience.take_if(|it| it.end < front_end);
+        while self.front.end < front_end
+            && let Some(next) = self.later.as_mut().and_then(|it| it.0.pop_front())
+        {
+            (self.front, self.is_front_behind_write) = next;
+        }
+        if end <= self.newest().0.end {
+            return;
+        }
+        let ticket = host.next_ticket();
+        let new = (Batch { end, ticket }, false);
         // A request whose ticket rose with each arrival behind it might never be confirmed.
-        if self.front.end < front_end && front_end <= self.newest.end {
-            self.advance();
-        }
-        if self.newest.end < end {
-            let ticket = host.next_ticket();
-            (self.newest, self.is_newest_behind_write) = (Batch { end, ticket }, false);
-        }
         if self.front.end < front_end {
-            self.advance();
+            (self.front, self.is_front_behind_write) = new;
+        } else {
+            let Later(later) = &mut **self.later.get_or_insert_default();
+            later.truncate(LATER_MAX - 1);
+            later.push_back(new);
         }
     }
 
     /// Whether the front request may be answered without appending. If not, it soon may.
     #[inline]
     pub fn confirm(&mut self, host: &mut dyn Host) -> bool {
-        self.is_newest_behind_write || self.confirm_beforehand(host) || self.is_front_behind_write
+        self.newest().1 || self.confirm_beforehand(host) || self.is_front_behind_write
     }
 
     /// The sender of so many requests behind the front one has them confirmed.
@@ -101,16 +114,16 @@ impl Freshness {
     /// The same without relying on an answer to an append, which has yet to come.
     #[inline]
     pub fn confirm_beforehand(&mut self, host: &mut dyn Host) -> bool {
-        if self.newest.ticket == Time(0) {
+        let newest = self.newest().0.ticket;
+        if newest == Time(0) {
             return true;
         }
         let confirmed_at = host.confirmed_at();
-        if self.newest.ticket <= confirmed_at {
-            self.newest.ticket = Time(0);
-            self.front = self.newest;
+        if newest <= confirmed_at {
+            self.give_all(Time(0));
         } else {
             // A deep pipeline's next batch is confirmed while this one runs.
-            host.ask_confirmation(self.newest.ticket);
+            host.ask_confirmation(newest);
         }
         self.front.ticket <= confirmed_at
     }
@@ -122,7 +135,8 @@ impl Freshness {
     pub fn renew(&mut self, host: &mut dyn Host) {
         if !self.is_renewed || self.confirm_beforehand(host) {
             let ticket = host.next_ticket();
-            (self.front.ticket, self.newest.ticket, self.is_renewed) = (ticket, ticket, true);
+            self.give_all(ticket);
+            self.is_renewed = true;
             host.ask_confirmation(ticket);
         }
     }
@@ -139,7 +153,7 @@ impl Freshness {
     #[cold]
     pub fn awaits_bounds(&mut self, deadline_ms: u64, latest_ms: u64, host: &mut dyn Host) -> bool {
         // The node's own work has no input.
-        let must_wait = self.newest.end > 0
+        let must_wait = self.newest().0.end > 0
             && deadline_ms <= *self.patience().latest_ms.get_or_insert(latest_ms);
         if must_wait {
             self.renew(host);
@@ -162,7 +176,7 @@ impl Freshness {
     }
 
     fn patience(&mut self) -> &mut Patience {
-        let end = self.newest.end;
+        let end = self.newest().0.end;
         (self.patience).get_or_insert_with(|| {
             Box::new(Patience {
                 end,
@@ -195,11 +209,23 @@ impl Freshness {
     /// The front request has appended, and the backups will be sent that after now.
     #[inline]
     pub fn note_write(&mut self) {
-        (self.is_front_behind_write, self.is_newest_behind_write) = (true, true);
-        self.had_costly_read = false;
+        (self.is_front_behind_write, self.had_costly_read) = (true, false);
+        if let Some(later) = &mut self.later {
+            let unmarked = later.0.iter_mut().rev().take_while(|it| !it.1);
+            unmarked.for_each(|it| it.1 = true);
+        }
     }
 
-    fn advance(&mut self) {
-        (self.front, self.is_front_behind_write) = (self.newest, self.is_newest_behind_write);
+    #[inline]
+    fn newest(&self) -> (Batch, bool) {
+        let last = self.later.as_ref().and_then(|it| it.0.back().copied());
+        last.unwrap_or((self.front, self.is_front_behind_write))
+    }
+
+    /// All input so far becomes one batch with this ticket.
+    #[inline]
+    fn give_all(&mut self, ticket: Time) {
+        (self.front, self.is_front_behind_write) = self.newest();
+        (self.front.ticket, self.later) = (ticket, None);
     }
 }

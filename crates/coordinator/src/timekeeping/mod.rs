@@ -390,7 +390,7 @@ impl Timekeeper {
         }
         if basis == Basis::Unknown {
             store.propose(Change::Map(MapChange::Calendar(calendar.as_guess())));
-        } else if date_lag_ms > 0 && !Mutant::DatesLagWithAnchors.is_on() {
+        } else if date_lag_ms > 0 {
             calendar.lead_ms += date_lag_ms;
             store.propose(Change::Map(MapChange::Calendar(calendar)));
         }

@@ -376,3 +376,54 @@ pub fn founding(
     let witness = Some(times[(times.len() - 1) / 2].0).filter(|it| it.node.is_some());
     witness.or(closest(nodes))?.found(middle, basis)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Three coordinators have kept running, and five nodes have rebooted. The true time is an hour ahead of all their own
+    /// clocks. Returns how far a new era is behind that, and the calendar's step.
+    fn found_ms(anchors_lag_ms: i64, wall_error_ms: i64) -> (i64, i64) {
+        let (now, truth) = (Time(1_000_000_000), 3_600_000 * MS);
+        let witness = |id: u64| {
+            let clocks = Clocks {
+                id: ClockId(id),
+                own: now.0,
+                wall: truth + wall_error_ms * MS,
+                ..Clocks::default()
+            };
+            Witness::new((id >= 3).then_some(LogId(id)), clocks, ClockId(0), now)
+        };
+        let offset = truth - anchors_lag_ms * MS;
+        let anchor = |id| Anchor {
+            clock: ClockId(id),
+            offset,
+            at: Steady(now.0.saturating_add_signed(offset)),
+            slack: Some((anchors_lag_ms * MS) as u64),
+        };
+        let evidence = Evidence {
+            record: &TimeRecord {
+                anchors: (0..3).map(anchor).collect(),
+                ..TimeRecord::default()
+            },
+            calendar: Calendar::default(),
+            witnesses: &Vec::from_iter((0..8).map(witness)),
+            machines: 5,
+            wait: Wait::Heard,
+            word_ms: None,
+        };
+        let founding = evidence.found().unwrap();
+        ((truth - founding.offset) / MS, founding.date_lag_ms)
+    }
+
+    #[test]
+    fn dates_make_up_for_anchors_from_slow_reports_and_lifetimes_do_not() {
+        assert_eq!(found_ms(30, 0), (30, 30));
+        assert_eq!(found_ms(30, -10), (30, 20));
+        // Fast clocks take dates no further than the delays explain, and nowhere if they are far off.
+        assert_eq!(found_ms(30, 60), (30, 30));
+        assert_eq!(found_ms(30, 3_600_000), (30, 0));
+        assert_eq!(found_ms(0, 60), (0, 0));
+        assert_eq!(found_ms(2, 0), (2, 0));
+    }
+}

@@ -188,7 +188,6 @@ fn script(mutant: Mutant) -> Option<Script> {
         MiddleOfSlowAnswers => crate::slow_time::founder_is_slow_to_hear,
         LifetimeFromLowerBound => crate::slow_time::pause_is_hidden_behind_slow_answers,
         AliveBetweenBounds => crate::slow_time::key_ends_between_wide_bounds,
-        DatesLagWithAnchors => crate::slow_time::only_coordinators_outlast_slow_reports,
         ReportsTakeNoTime => crate::slow_time::heirs_of_a_lone_keeper_report_slowly,
         FoundOnSlowReports => crate::slow_time::first_reports_are_slow,
         ExpiryUnconfirmed => {
@@ -319,6 +318,7 @@ fn script(mutant: Mutant) -> Option<Script> {
         | ResentMessagesRepeat
         | ResentMessagesComeLate
         | OneFeed
+        | LeavingAsksNobody
         | NewFeedCountsAtOnce
         | NewFeedPassesOld => {
             return Some((
@@ -367,6 +367,36 @@ fn script(mutant: Mutant) -> Option<Script> {
             return Some((
                 dead_logs::setup,
                 dead_logs::everything_restarts_again_and_again,
+            ));
+        }
+        NoRoomIsAFailure => {
+            return Some((
+                dead_logs::setup,
+                dead_logs::one_disk_is_fullest_while_copies_are_refused,
+            ));
+        }
+        RepairsTakeTheReserve => {
+            return Some((
+                dead_logs::eight_nodes,
+                dead_logs::node_is_lost_on_fuller_disks,
+            ));
+        }
+        NoRoomForRepairs => {
+            return Some((
+                dead_logs::setup,
+                dead_logs::one_node_is_lost_and_another_crashes,
+            ));
+        }
+        KeepSupersededSources => {
+            return Some((
+                limits::much_data,
+                dead_logs::restarts_come_just_as_the_copies_end,
+            ));
+        }
+        InheritedBeforeCopied => {
+            return Some((
+                dead_logs::one_slot,
+                dead_logs::two_heirs_die_before_their_copies_end,
             ));
         }
         StuckLogKeepsItsTurn => {
