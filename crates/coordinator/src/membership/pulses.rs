@@ -4,8 +4,8 @@
 //! their limits, and it has not answered this coordinator either. Standbys keep track of this too,
 //! since the active coordinator may have failed together with the node.
 //!
-//! A node that has come back from beyond its limit gets longer the next time. All others do only if a good part of the
-//! cluster has come back, so that the wait does not grow with the number of nodes. See `journal/heirs-apart.md`.
+//! A suspect that has come back twice, or from beyond its limit, gets longer the next time. All others do only if a good part of the cluster has been away
+//! for longer than was its habit, so that a few noisy machines delay no other's verdict. See `journal/freeze-at-the-peak.md`.
 
 use crate::store::State;
 use scatterback_probes::Mutant;
@@ -18,7 +18,7 @@ use std::time::Duration;
 
 /// One observer alone may have a bad link, or be deaf.
 const OBSERVERS_MIN: usize = 2;
-/// When so many suspects have lately come back, and one node in so many, all get twice as long as those were away.
+/// When so many nodes have lately come back, and one node in so many, all get twice as long as those were away.
 const COMEBACKS_MIN: usize = 3;
 const NODES_PER_COMEBACK: usize = 12;
 
@@ -27,8 +27,8 @@ pub struct Pulses {
     pub standing: Standing,
     timing: Timing,
     cases: BTreeMap<LogId, Case>,
-    /// How long suspects were away, and when they came back.
-    comebacks: Vec<(Duration, Time)>,
+    /// The last absence of each node that its own patience did not foresee, and when that ended.
+    comebacks: BTreeMap<Addr, (Duration, Time)>,
     nodes: usize,
     patience: Peak,
     /// By address, since a node that was declared dead returns with another log.
@@ -73,7 +73,7 @@ impl Pulses {
             standing: Standing::default(),
             timing,
             cases: BTreeMap::new(),
-            comebacks: Vec::new(),
+            comebacks: BTreeMap::new(),
             nodes: 0,
             patience: Peak::default(),
             own_patience: BTreeMap::new(),
@@ -126,19 +126,25 @@ impl Pulses {
         let has_stopped = stage == Stage::Stopped;
         tracing::info!(%log, absence_ms = absence.as_millis(), has_stopped, "its pulse is back");
         self.counts.returned += u64::from(has_stopped);
-        if let Some(addr) = case
-            .addr
-            .filter(|_| was_past_limit && !Mutant::NoOwnPatience.is_on())
-        {
-            let own = self.own_patience.entry(addr).or_default();
-            own.add(absence * 2, now, self.timing.absence_half_life());
+        let Some(addr) = case.addr else { return };
+        // Any machine has a short stall now and then. A second one foretells a longer.
+        let is_warning = was_past_limit || self.own_patience.contains_key(&addr);
+        let own = self.own_patience.entry(addr).or_default();
+        let was_foreseen = absence <= own.get(now, self.timing.absence_half_life());
+        if !Mutant::NoOwnPatience.is_on() {
+            let allowance = if is_warning { absence * 2 } else { absence };
+            own.add(allowance, now, self.timing.absence_half_life());
+        }
+        if was_foreseen {
+            return;
         }
         let half_life = self.timing.pulse_half_life();
-        self.comebacks.retain(|&(_, at)| now < at + half_life);
-        self.comebacks.push((absence, now));
-        self.comebacks.sort();
+        self.comebacks.retain(|_, it| now < it.1 + half_life);
+        self.comebacks.insert(addr, (absence, now));
+        let mut absences = Vec::from_iter(self.comebacks.values().map(|it| it.0));
+        absences.sort_unstable();
         let needed = COMEBACKS_MIN.max(self.nodes / NODES_PER_COMEBACK);
-        if let Some(&(absence, _)) = self.comebacks.iter().nth_back(needed - 1)
+        if let Some(absence) = absences.into_iter().nth_back(needed - 1)
             && !Mutant::NeverPatient.is_on()
         {
             self.patience.add(absence * 2, now, half_life);
@@ -258,27 +264,64 @@ mod tests {
     use super::*;
     use crate::testing;
 
+    const MS: Duration = Duration::from_millis(1);
+
+    /// Two nodes report one that has been silent for so long.
+    fn report(pulses: &mut Pulses, node: u32, silence: Duration, now: Time, state: &State) {
+        for observer in [LogId(1), LogId(2)] {
+            let missed = Missed {
+                log: LogId(node.into()),
+                addr: testing::addr(node),
+                observer,
+                silence,
+                limit: MS * 50,
+            };
+            pulses.handle(now, PulseMessage::Missed(missed), &mut Outbox::default());
+        }
+        pulses.review(now, state);
+    }
+
     /// The whole cluster's, after so many nodes were each away for 80 ms.
     fn patience_after(comebacks: u32, nodes: u32) -> Duration {
         let (store, mut pulses) = (testing::store(nodes), Pulses::new(Timing::default()));
-        let (ms, mut now) = (Duration::from_millis, Time(0));
+        let mut now = Time(0);
         for node in 3..3 + comebacks {
-            now = now + ms(100);
-            for observer in [LogId(1), LogId(2)] {
-                let missed = Missed {
-                    log: LogId(node.into()),
-                    addr: testing::addr(node),
-                    observer,
-                    silence: ms(30),
-                    limit: ms(50),
-                };
-                pulses.handle(now, PulseMessage::Missed(missed), &mut Outbox::default());
-            }
-            pulses.review(now, store.committed());
-            now = now + ms(50);
+            now = now + MS * 100;
+            report(&mut pulses, node, MS * 30, now, store.committed());
+            now = now + MS * 50;
             pulses.answered(now, LogId(node.into()));
         }
         pulses.status(now).patience
+    }
+
+    #[test]
+    fn stalls_that_are_the_habit_of_a_few_nodes_leave_the_cluster_quick() {
+        let (store, mut pulses) = (testing::store(24), Pulses::new(Timing::default()));
+        let mut now = Time(0);
+        for node in (3..7).cycle().take(120) {
+            now = now + MS * 450;
+            report(&mut pulses, node, MS * 30, now, store.committed());
+            now = now + MS * 50;
+            pulses.answered(now, LogId(node.into()));
+        }
+        assert!(pulses.status(now).patience < MS);
+    }
+
+    #[test]
+    fn two_stalls_that_were_too_short_for_a_verdict_are_a_warning_of_a_longer_one() {
+        let verdict_after = |stalls| {
+            let (store, mut pulses) = (testing::store(24), Pulses::new(Timing::default()));
+            let (state, at) = (store.committed(), |ms| Time(0) + MS * ms);
+            for second in 1..=stalls {
+                report(&mut pulses, 3, MS * 30, at(second * 1000), state);
+                pulses.answered(at(second * 1000 + 15), LogId(3));
+            }
+            [30, 50, 70, 90].into_iter().find(|&ms| {
+                report(&mut pulses, 3, MS * ms, at(3000 + ms), state);
+                pulses.has_stopped(LogId(3))
+            })
+        };
+        assert_eq!([0, 1, 2].map(verdict_after), [Some(50), Some(50), Some(90)]);
     }
 
     #[test]

@@ -312,6 +312,19 @@ fn a_machine_that_keeps_stalling_gets_more_time_and_no_other_does() {
 }
 
 #[test]
+fn two_machines_that_stall_every_second_delay_no_other_verdict() {
+    play_with(setup, |world| {
+        for stall in 0..12 {
+            world.freeze(stall % 2, MS * 120);
+            world.run_for(SECOND / 2);
+        }
+        world.observer.deaths.clear();
+        world.cut_power(2);
+        expect_deaths(world, &[2], 40..65);
+    });
+}
+
+#[test]
 fn a_machine_that_has_stalled_is_declared_dead_with_the_rest_of_its_rack() {
     play_with(in_racks(9), |world| {
         world.freeze(0, MS * 150);
