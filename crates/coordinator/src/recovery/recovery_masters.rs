@@ -9,6 +9,7 @@ use scatterback_protocol::message::ToMaster;
 use scatterback_protocol::segment::Size;
 use scatterback_protocol::stamp::LastWord;
 use scatterback_protocol::takeover::{Progress, TakeoverReport};
+use scatterback_protocol::will::Will;
 use scatterback_protocol::{Addr, AssignmentId, LogId, SegmentId, Slot, SlotRange, Time};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -56,6 +57,13 @@ impl RecoveryMasters {
     pub fn progress(&self) -> Option<Progress> {
         let slowest = self.tally.iter().find(|(_, count)| **count > 0);
         slowest.map(|(&progress, _)| progress)
+    }
+
+    /// Whether each is the standing heir of its slots.
+    pub fn follow(&self, will: &Will) -> bool {
+        let heir_of = |slot| will.share_of(slot).map(|it| it.heir);
+        (self.assignments.values())
+            .all(|it| (it.slots.iter()).all(|slot| heir_of(slot) == Some(it.owners_log)))
     }
 
     pub fn slots_of(&self, assignment: AssignmentId) -> Option<SlotRange> {

@@ -118,6 +118,30 @@ fn a_jury_that_the_coordinator_has_not_heard_of_costs_one_more_round() {
     play_with(few, last_heads_go_unreported);
 }
 
+/// The coordinator has chosen that heir itself, so it need not wait for its silence.
+#[test]
+fn an_heir_that_the_will_does_not_name_gets_the_manifest_at_once() {
+    play_with(few, |world| {
+        let subject = world.subject();
+        let will = will_of(world, subject);
+        let jury = world.jury_of(subject.log);
+        let mut heirs = heirs_of(&will, world).into_iter();
+        let Some(mute) = heirs.find(|it| !jury.contains(it)) else {
+            return;
+        };
+        world.obstruct(Fate::Lost, FOREVER, move |it| {
+            it.to == mute && matches!(it.message, Message::Backup(ToBackup::Seal { .. }))
+        });
+        let (sealed, ..) = crash(world, subject);
+        let told_at = world.now;
+        world.await_sent(|it| {
+            matches!(it.message, Message::Backup(ToBackup::Seal { .. })) && !sealed.contains(&it.to)
+        });
+        assert!(world.now - told_at < MS * 5, "{:?}", world.now - told_at);
+        world.read_keys(|_| true);
+    });
+}
+
 #[test]
 fn a_new_coordinator_changes_no_will() {
     play_with(few, |world| {

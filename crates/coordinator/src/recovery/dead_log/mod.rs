@@ -27,6 +27,7 @@ use scatterback_protocol::map::{Assignment, Member};
 use scatterback_protocol::message::{CopyReport, ToBackup, ToMaster};
 use scatterback_protocol::segment::{Inventory, SegmentInfo, Size};
 use scatterback_protocol::takeover::{Progress, TakeoverReport};
+use scatterback_protocol::will::Will;
 use scatterback_protocol::{
     Addr, AssignmentId, COPIES, FeatureLevel, LogId, NodeId, Retry, SegmentId, Seq, Slot,
     SlotRange, Time,
@@ -44,8 +45,8 @@ pub struct Recovery {
     declared: Time,
     phase: Phase,
     replica_map: ReplicaMap,
-    /// Some new owners may need only its end.
-    has_will: bool,
+    /// The new owners that this names may need only its end.
+    will: Will,
     /// The end is overdue, so any digest will do for the sizes of its slots.
     is_guessing_sizes: bool,
     /// Something has been learned since the last poll.
@@ -108,7 +109,7 @@ impl Recovery {
             log,
             declared: turn.now,
             replica_map: ReplicaMap::new(log, turn.now, circle.map(|it| (it, lowest))),
-            has_will: will.is_some_and(|it| !it.will.shares.is_empty()),
+            will: will.map(|it| it.will.clone()).unwrap_or_default(),
             is_guessing_sizes: false,
             has_news: true,
             digests: DigestFetcher::new(log, synopsis),
@@ -195,7 +196,7 @@ impl Recovery {
 
     /// If it is time to ask those, how soon, the lowest first. While new owners have what they need, it waits until
     /// the nodes have the map that leads clients to them, and the requests that have piled up are answered. An heir that
-    /// does not answer soon after it was sent the end needs the manifest.
+    /// the will does not name, or that does not answer soon after it was sent the end, needs the manifest.
     pub fn need_of_all(
         &self,
         (is_map_out, has_answers_queued): (bool, bool),
@@ -218,9 +219,9 @@ impl Recovery {
             _ if age >= timing.failure_timeout => true,
             Phase::Proving | Phase::CopyingEnd => has_heard_circle(),
             Phase::Recorded { .. } => {
-                is_map_out
-                    && progress.is_some()
-                    && has_passed(self.report.proven, timing.round() * 2)
+                let is_overdue = has_passed(self.report.proven, timing.round() * 2);
+                let is_needed = || is_overdue || !self.recovery_masters.follow(&self.will);
+                is_map_out && progress.is_some() && is_needed()
             }
             _ => false,
         };
@@ -730,7 +731,7 @@ impl Recovery {
     fn tell_end(&mut self, end: &End, view: View, turn: &mut Turn) {
         let is_plain = !end.has_gap() && end.scarred.is_empty() && !self.loss.is_pending();
         let has_manifest = self.phase.located().is_some_and(|it| it.missing.is_empty());
-        if self.has_will
+        if !self.will.shares.is_empty()
             && is_plain
             && !has_manifest
             && self.recovery_masters.does_any_lack_end()
