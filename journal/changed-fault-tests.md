@@ -801,6 +801,9 @@ Each file lists the changes and their verdicts. Their second and third readers a
 - [margin-for-the-clocks.md](changed-fault-tests/margin-for-the-clocks.md)
 - [dead-logs.md](changed-fault-tests/dead-logs.md)
 
+## Wills that fit
+
+- [wills-that-fit.md](changed-fault-tests/wills-that-fit.md)
 ## The refusals of `follow`
 
 - [follow-refuses.md](changed-fault-tests/follow-refuses.md)

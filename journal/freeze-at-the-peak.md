@@ -93,3 +93,48 @@ Replayed on that trace, a real pause waited 95 ms or more a quarter of the time.
 
 **The 258 ms of a master of 19 GiB** is the median of [three pauses](data/heirs-apart.csv) that gave 133, 258 and 427. The last had its verdict only after 157 ms, and other keys' slowest 1% took 60 to 117 ms at those times.
 So noise explains much of it, and one of the three was as quick as a small master. We have no trace of that run, and cannot say whether its heirs were warm.
+
+## What we changed
+
+### Wills that fit
+
+A master gets four heirs while it is empty, and a share was halved only beyond twice its due. So one that had grown evenly stopped at four to seven heirs, where release 0.5.0 divided a log among eight.
+That, more than the replay's pace, is why the time until all is in memory had doubled. A share is now halved beyond one and a half times its due.
+It is also halved, or moved, when it would take over half of its heir's free memory. So a nearly full cluster has more heirs, each of which still has room after a first death.
+
+These are the referee's `unplugged` up to its first fault: 500 MB among 24 nodes, on an otherwise idle virtual machine of 32 cores. Each row ran three times, alternately. Times are ms.
+The host withheld processor time in the first round. All rows but the first are one build with switches, without link-time optimisation.
+
+| variant | heirs | all in memory | all probed keys back | other keys' longest wait | verdict |
+|---|---|---|---|---|---|
+| release 0.5.0 | 8 | 1,207, 726, 736 | 609, 329, 265 | 415, 150, 85 | |
+| halving at twice the due, as in 0.6.0 | 7 | 1,633, 1,590, 1,661 | 289, 271, 283 | 73, 68, 54 | |
+| **at one and a half times** | 8 | **1,047, 1,041, 1,035** | 342, 224, 244 | 67, 78, 81 | Chosen. |
+| and up to 16 heirs for a small log | 16 | 796, 730, 811 | 404, 343, 396 | 124, 82, 168 | No: keys come back later, and hardly anybody waits for the replay. |
+| 8 heirs, and the link's rate grows by 50% a period, not 15 | 8 | 1,094, 1,012, 1,024 | 410, 259, 323 | 76, 56, 73 | No gain. |
+| 8 heirs, and no limit on the replay's share of the thread | 8 | 1,005, 976, 869 | 321, 216, 220 | 103, 72, 68 | Too little gain. |
+
+**So we won back two thirds, and two paces stand in the way of the rest.** The replay begins 170 ms after the verdict. With a quicker link, the last chunk comes at 700 ms, but the thread's share needs until 920.
+Without that share, the link's rate holds the last chunk back until 750 to 920. We had guessed that the link's pace alone was the cause. We did not try lifting both, which would undo [what they are for](paced-replay.md).
+
+**A mistake.** At first every share that lacked room was halved. If one slot holds most of the data, that only passes it from heir to heir, and each loads the directories anew. A share with over a third of the log is now halved only for its weight.
+
+### Cold heirs get the manifest at once
+
+If a slot has gone to a node that the will does not name for it, the coordinator seals the other backups as soon as the map is out, and no longer 20 ms later.
+A standing heir that has dropped its directories still waits those 20 ms, since the coordinator does not know that of each ward.
+
+### Patience for the machines that stall
+
+We replayed the run's 161 comebacks through several rules. The last column is the silence that a real pause would have needed, over all nodes and times.
+
+| comebacks that count towards everybody's patience | a node gets twice its absence | wrong verdicts | median, 75%, 90%, ms |
+|---|---|---|---|
+| all, as in 0.6.0 | after one that was long enough for a verdict | 4 | 50, 95, 131 |
+| one for each node | the same | 4 | 50, 64, 107 |
+| the same, unless its own patience foresaw it | the same | 4 | 50, 50, 82 |
+| the same | after any | 0 | 50, 65, 117 |
+| **the same** | **also after its second short one** | **0** | **50, 50, 107** |
+
+We chose the last. The one before failed a test: a single stall of 38 ms made that node's verdict take 89 ms nine seconds later.
+**The rules were chosen on this one trace,** which has few long absences. A machine that stalls is now declared dead later, and a first long stall still costs a wrong verdict.

@@ -104,9 +104,10 @@ pub fn runs_wanted(total: Size) -> usize {
     parts(PARTITION_BYTES).max(small) as usize
 }
 
-/// Whether a run is worth cutting in two, in a log that is to have so many.
+/// Whether a run is worth cutting in two, in a log that is to have so many. At twice its due, a log whose runs have
+/// grown alike would be left with half as many.
 pub fn is_too_heavy(run: Size, total: Size, runs: usize) -> bool {
-    cost(&run) > (2 * cost(&total) / runs as u128).max(SMALL_PARTITION_BYTES.into())
+    cost(&run) > (3 * cost(&total) / (2 * runs as u128)).max(SMALL_PARTITION_BYTES.into())
 }
 
 /// How long a replay takes, as a number of bytes.

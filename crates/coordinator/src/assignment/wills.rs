@@ -1,7 +1,7 @@
 //! Draws up each master's [will](scatterback_protocol::will), and remembers its jury.
 //!
 //! A heir that gains slots has to load all of the log's directories again. So a will is amended, and never drawn anew:
-//! a heir keeps its share for as long as it is fit, and a share that has grown too large is halved.
+//! a heir keeps its share for as long as it is fit, and a share that has grown too large, for the log or for the heirs' memory, is halved.
 
 use super::partition;
 use crate::Turn;
@@ -45,6 +45,16 @@ pub struct Record {
     covers: Option<u64>,
     /// No better heirs were found, and none are sought until then.
     rests_until: Time,
+}
+
+/// How well a share fits into a node's free memory, the best first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Room {
+    Ample,
+    /// It would have none for a second master's share, and might have to drop that one's directories.
+    Tight,
+    /// The share would go to other nodes, which have no directories.
+    Lacking,
 }
 
 struct Stake {
@@ -161,7 +171,8 @@ impl Wills {
         let is_heavy = |size| may_add && partition::is_too_heavy(size, standing.size, wanted);
         let is_troubled = |&(&(node, _), &(size, slots)): &(&Heir, &(Size, usize))| {
             !is_resting
-                && (slots > 1 && is_heavy(size) || !has_room(node, size.memory_bytes(), view))
+                && (slots > 1 && is_heavy(size)
+                    || room(node, size.memory_bytes(), view) > Room::Ample)
         };
         let troubled = Vec::from_iter(sizes.iter().filter(is_troubled));
         if is_current && troubled.is_empty() {
@@ -188,14 +199,27 @@ impl Wills {
         }
 
         let rng = &mut *turn.rng;
-        for &(heir, &(size, _)) in &troubled {
+        for &(heir, &(size, count)) in &troubled {
             let bytes = size.memory_bytes();
-            let found = self.choose(ward, bytes, |it| shares.contains_key(it), view, rng);
-            let found = found.filter(|it| !shares.contains_key(it) && has_room(it.0, bytes, view));
+            let own_room = room(heir.0, bytes, view);
+            // Most of the data in one share is likely to be in one slot, which would only pass from heir to heir.
+            let is_even = bytes <= standing.size.memory_bytes() / 3;
+            let may_halve =
+                count > 1 && (is_heavy(size) || is_even && shares.len() < HEIRS_WANTED_MAX);
+            let keeps_half = may_halve && room(heir.0, bytes / 2, view) == Room::Ample;
+            let moving = if keeps_half { bytes / 2 } else { bytes };
+            let found = self.choose(ward, moving, |it| shares.contains_key(it), view, rng);
+            let found = found.filter(|it| !shares.contains_key(it));
             if let (Some(other), Some(slots)) = (found, shares.get_mut(heir)) {
-                let kept = match has_room(heir.0, bytes, view) {
-                    true => slots.len().div_ceil(2),
-                    false => 0,
+                // A half that is still too large is halved again at the next review.
+                let is_half_better_off = room(other.0, bytes / 2, view) == Room::Ample
+                    || own_room > Room::Ample && free(other.0, view) > free(heir.0, view) / 2;
+                let kept = if !keeps_half && room(other.0, bytes, view) < own_room {
+                    0
+                } else if may_halve && is_half_better_off {
+                    slots.len().div_ceil(2)
+                } else {
+                    continue;
                 };
                 let moved = slots.split_off(kept);
                 shares.insert(other, moved);
@@ -261,7 +285,7 @@ impl Wills {
             let slots: u128 = in_rack.chain(in_zone).map(|it| it.slots as u128).sum();
             let free_bytes = view.detector.health(it.id).map_or(0, |it| it.free_bytes());
             (
-                !has_room(it.id, bytes, view),
+                room(it.id, bytes, view),
                 it.profile.site().crowding(ward.profile.site()),
                 is_heir(&(it.id, it.log)),
                 ((slots + 1) << 64) / u128::from(free_bytes.max(1)),
@@ -312,10 +336,17 @@ fn site_of(member: &Member) -> Site<u32> {
     member.profile.site().map(|name| checksum(name.as_bytes()))
 }
 
-/// A node that has not said is taken to have it.
-fn has_room(node: NodeId, bytes: u64, view: View) -> bool {
-    let health = view.detector.health(node);
-    health.is_none_or(|it| partition::has_margin(bytes, it.free_bytes()))
+/// A node that has not said is taken to have plenty.
+fn free(node: NodeId, view: View) -> u64 {
+    (view.detector.health(node)).map_or(u64::MAX, |it| it.free_bytes())
+}
+
+fn room(node: NodeId, bytes: u64, view: View) -> Room {
+    match free(node, view) {
+        free if bytes <= free / 2 => Room::Ample,
+        free if partition::has_margin(bytes, free) => Room::Tight,
+        _ => Room::Lacking,
+    }
 }
 
 fn will_of(heirs: BTreeMap<Heir, Vec<Slot>>) -> Will {
@@ -330,4 +361,64 @@ fn will_of(heirs: BTreeMap<Heir, Vec<Slot>>) -> Will {
     }
     shares.sort_unstable_by_key(|it| it.slots.first);
     Will { shares }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{self, Driver};
+    use scatterback_protocol::health::Health;
+
+    /// Node 1 of 24 gets its will while it is empty, and then holds so many megabytes, evenly. Returns what each heir
+    /// is to get in the end.
+    fn shares_after_growing(megabytes: u64, free_megabytes: u64) -> Vec<u64> {
+        let (store, mut driver, mut wills) = (testing::store(24), Driver::new(), Wills::default());
+        let detector = driver.detector(&store, |node| Health {
+            capacity_bytes: free_megabytes * 1_000_000,
+            ..testing::healthy(node)
+        });
+        let (view, log) = (View::new(&store, &detector), LogId(1));
+        let slots = view.state.map.assignments().next().unwrap().slots.count() as u64;
+        let mut reports = Vec::new();
+        for review in 0..20 {
+            let size_of = |count: u64| {
+                let bytes = u64::from(review > 0) * megabytes * 1_000_000 * count / slots;
+                let entries = bytes / 2000;
+                Size { bytes, entries }
+            };
+            let will = wills.get(log).map(|it| it.will.clone()).unwrap_or_default();
+            let sizes = will.shares.iter().map(|it| it.slots.count() as u64);
+            let standing = Standing {
+                log,
+                head: SegmentId(1),
+                jurors: Vec::new(),
+                sizes: sizes.map(size_of).collect(),
+                size: size_of(slots),
+                synopsis: None,
+                will,
+            };
+            wills.hear(&standing, view);
+            wills.review(&standing, view, &mut driver.turn());
+            driver.now = driver.now + driver.config.timing.probation();
+            reports.push(standing);
+        }
+        assert_eq!(reports[10].will, reports[19].will, "it keeps changing");
+        let mut shares = BTreeMap::<NodeId, u64>::new();
+        for (share, size) in reports[19].will.shares.iter().zip(&reports[19].sizes) {
+            *shares.entry(share.node).or_default() += size.bytes;
+        }
+        shares.into_values().map(|it| it / 1_000_000).collect()
+    }
+
+    #[test]
+    fn a_master_that_has_grown_gets_as_many_heirs_as_its_size_calls_for() {
+        let count = |megabytes| shares_after_growing(megabytes, 10_000).len();
+        assert_eq!([10, 500, 2600].map(count), [4, 8, 16]);
+    }
+
+    #[test]
+    fn shares_are_cut_until_they_fit_a_nearly_full_cluster() {
+        let shares = shares_after_growing(200, 30);
+        assert!(shares.iter().all(|&it| it <= 15), "{shares:?}");
+    }
 }

@@ -89,7 +89,7 @@ fn nothing_is_read_again_for_masters_that_are_only_behind() {
 #[should_panic(expected = "Outcome")]
 fn known_bug_segments_are_read_again_for_warm_heirs_that_are_only_behind() {
     let scenario = Scenario {
-        replay_rate: 20.0 * MB,
+        replay_rate: 5.0 * MB,
         ..small()
     };
     for seed in 0..8 {
