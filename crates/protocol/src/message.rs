@@ -709,6 +709,10 @@ pub struct CopyReport {
     pub stamp: u64,
     #[n(5)]
     pub outcome: CopyOutcome,
+    /// If the disk is nearly full, the segments for which it has room. Quick copies could use up the reserve before
+    /// the map tells of that (rule: one-log-can-be-freed).
+    #[n(6)]
+    pub last_room: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -723,6 +727,9 @@ pub enum CopyOutcome {
     /// The origin did not deliver the right bytes.
     #[n(3)]
     CannotFetch,
+    /// The disk is sound, but keeps its room for more urgent writes. It needs feature level 12.
+    #[n(4)]
+    NoRoom,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
