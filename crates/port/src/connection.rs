@@ -2,7 +2,7 @@
 
 use crate::door::Door;
 use crate::hold::{self, Policy, Waker};
-use crate::input::{Input, WINDOW_BYTES};
+use crate::input::{ARRIVAL_GRAIN, Input, WINDOW_BYTES};
 use crate::latency::Latencies;
 use crate::output::Output;
 use crate::retries::{Draft, Overtaken, Print, Retries};
@@ -29,6 +29,7 @@ use scatterback_protocol::door::{
 use scatterback_protocol::stamp::GRACE;
 use scatterback_protocol::takeover::Fetch;
 use scatterback_protocol::{Clock, Slot, Time};
+use scatterback_pubsub::Wait;
 use scatterback_resp::parser::{Parsed, Parser};
 
 const NOT_JOINED: &str = "TRYAGAIN this node has not joined the cluster; after a power cut, an operator must run `scatterback confirm-disks`";
@@ -477,10 +478,17 @@ impl Connection {
         self.input.push(bytes);
         if let Some(refusals) = self.refusals.as_mut().filter(|it| !it.is_read_up) {
             match self.output.ends().0 < refusals.output_end || self.door.is_backed_up {
-                true => refusals.input_end = self.input.ends().1,
+                true => refusals.input_end = refusals.input_end.max(self.input.ends().1),
                 // A large retry backs the socket up by itself, and must not be refused for that.
                 false => refusals.is_read_up = true,
             }
+        }
+        // Under TLS, more bytes were unread than have come of them.
+        if let Some(refusals) = &mut self.refusals
+            && read.is_drained
+            && self.door.visitor.has_tls()
+        {
+            refusals.input_end = refusals.input_end.min(self.input.ends().1);
         }
         self.door.is_backed_up = bytes.len() >= FULL_BYTES || !self.input.has_room();
         // The socket is left alone from now on, and may fill.
@@ -492,6 +500,17 @@ impl Connection {
 
     pub fn has_refusals(&self) -> bool {
         self.refusals.is_some()
+    }
+
+    #[inline]
+    pub fn is_refusing(&self) -> bool {
+        (self.refusals.as_ref()).is_some_and(|it| self.output.ends().0 < it.output_end)
+    }
+
+    pub fn note_unread(&mut self, bytes: usize) {
+        if let Some(refusals) = &mut self.refusals {
+            refusals.input_end = refusals.input_end.max(self.input.ends().1 + bytes);
+        }
     }
 
     /// A side port has given it back, and has not sent these replies.
@@ -711,8 +730,8 @@ impl Connection {
                 (false, _) => {}
             }
             // The client may act as soon as the error has begun to arrive.
-            (refusals.input_end, refusals.output_end) =
-                (self.input.ends().1, self.output.ends().1 + 1);
+            refusals.input_end = refusals.input_end.max(self.input.ends().1);
+            refusals.output_end = self.output.ends().1 + 1;
         }
         self.output.reply.error(reworded.as_deref().unwrap_or(text));
     }
@@ -723,6 +742,19 @@ impl Connection {
             (cause, &self.session.front.stage)
         {
             return Some(*until);
+        }
+        if let (Cause::Announcing, Stage::Unsubscribing(wait)) =
+            (cause, &mut self.session.front.stage)
+        {
+            // One roll call serves all of a pipeline. That has its own limit.
+            if let Wait::Others(by) = wait {
+                let arrived = self.input.waiting(now) + ARRIVAL_GRAIN;
+                if arrived < *by {
+                    *by = arrived;
+                    return Some(now);
+                }
+            }
+            return Some(now + hold::HOLD_MAX);
         }
         // The logins on a proxy's link are those of many clients, and wait together.
         if cause == Cause::Guessing && !self.session.no_hold {
