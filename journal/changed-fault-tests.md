@@ -802,6 +802,9 @@ Each file lists the changes and their verdicts. Their second and third readers a
 - [dead-logs.md](changed-fault-tests/dead-logs.md)
 - [messages-and-stalls.md](changed-fault-tests/messages-and-stalls.md)
 
+## Wills that fit
+
+- [wills-that-fit.md](changed-fault-tests/wills-that-fit.md)
 ## The refusals of `follow`
 
 - [follow-refuses.md](changed-fault-tests/follow-refuses.md)
