@@ -11,7 +11,6 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 
 - [left-by-the-new-follow](left-by-the-new-follow.md): Faults of the rebuilt `follow`, of which two are left
 - [reads-counted-late](reads-counted-late.md): A test compared a count of reads that was still on its way
-- [left-by-the-new-follow](left-by-the-new-follow.md): Six faults of the rebuilt `follow`
 - [scars-after-the-ending](scars-after-the-ending.md): Slots were refused again after `torn` had ended all refusals
 - [repairs-on-filled-disks](repairs-on-filled-disks.md): Repairs on filled disks stop deletes, and use up the reserve
 - [one-crash-closes-subscribers](one-crash-closes-subscribers.md): One crash closed the subscribers of a channel with several publishing masters
@@ -114,6 +113,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [copies-outrun-the-map](copies-outrun-the-map.md): Quick copies used up the reserve before the map told of it
 - [keeper-not-told](keeper-not-told.md): A node that kept only a key directory was not told that its log had retired
 - [replace-after-a-switch](replace-after-a-switch.md): A new `follow --replace` overwrote a cluster in use
+- [key-mended-in-parts](key-mended-in-parts.md): Two kills of `follow` lost a key that it was copying anew
 - [unfenced-replicas](unfenced-replicas.md): A switch succeeded with replicas of the source unfenced
 - [dates-of-a-lagging-master](dates-of-a-lagging-master.md): An abandoned write undoes one that a master with a lagging clock has confirmed
 - [large-trade-never-ends](large-trade-never-ends.md): A large request across slots never ended on a busy machine

@@ -17,6 +17,6 @@
 
 **Fix.** `--replace` no longer skips the check that unclaimed slots are empty. It still lets an unfinished copy go, with any other keys in its slots.
 
-**Cost.** A documented use of the flag is gone: to begin in a cluster that has keys, send `FLUSHALL` first. With `--slots`, and other slots in use, the keys must be deleted one by one.
+**Cost.** A documented use of the flag is gone: to begin in a cluster that has keys, send `FLUSHALL` first, which needs `--allow-flush`. With `--slots`, and other slots in use, the keys must be deleted one by one.
 
 **Tests.** `a_cluster_in_use_is_not_replaced_by_a_source_that_shows_no_fence`, and the model's flaw `TrustsTheSourcesFence`. The model now lets a process begin at any time after a switch, unless the cluster is empty.

@@ -33,6 +33,8 @@ pub struct Batch {
     /// Where each word ends in the text, and whether it ends its command.
     ends: Vec<(usize, bool)>,
     pub bytes: usize,
+    /// What it gives back to the writer's queue when it is saved.
+    pub room: usize,
     /// It only halts its slot, until what it sends here is dropped.
     pub halt: Option<oneshot::Sender<Halt>>,
 }

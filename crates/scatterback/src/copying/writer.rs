@@ -34,6 +34,8 @@ const SMALL_BYTES_MAX: usize = 8 << 10;
 const BATCH_BYTES_MAX: usize = 1 << 20;
 const BATCH_WORDS_MAX: usize = 20_000;
 const BATCH_SLOTS_MAX: usize = 64;
+/// Commands for one slot that are larger together go in parts.
+const WHOLE_BYTES_MAX: usize = 4 << 20;
 const KEYS_PER_DELETION: usize = 1000;
 
 /// It is applied as a whole, together with its position.
@@ -198,7 +200,8 @@ impl Writer {
             match listing.keys(slot).await?.first() {
                 Some(key) => bail!(
                     "it has keys already, such as {}, and may be in use since an earlier switch. \
-                    If none of its keys is needed, delete those of the slots {slots}, as with FLUSHALL",
+                    If no key of the slots {slots} is needed, delete those keys. \
+                    FLUSHALL, which needs nodes with --allow-flush, deletes the keys of all slots",
                     quoted(key)
                 ),
                 None => Ok(()),
@@ -215,14 +218,31 @@ impl Writer {
 
     /// Waits only for room in the queue, and does not yield otherwise.
     pub async fn write(&self, change: Change) -> anyhow::Result<()> {
-        let bytes = change.commands.iter().map(Command::bytes).sum::<usize>();
-        let bytes = (bytes + CHANGE_OVERHEAD_BYTES).min(QUEUED_BYTES_MAX);
+        self.write_after(Vec::new(), change).await
+    }
+
+    /// The same for commands that may not fit in one request. If they go in parts, the slot has no position until the
+    /// last is saved, since no stream can go on from a part of a key.
+    pub async fn write_any_size(
+        &self,
+        slot: Slot,
+        commands: Vec<Command>,
+        position: &str,
+    ) -> anyhow::Result<()> {
+        let (first, last) = in_parts(slot, commands, position);
+        self.write_after(first, last).await
+    }
+
+    /// They all enter the queue at once, so no other change can give their slot a position in between.
+    async fn write_after(&self, first: Vec<Change>, last: Change) -> anyhow::Result<()> {
+        let bytes = first.iter().chain([&last]).map(Change::bytes);
+        let bytes = bytes.sum::<usize>().min(QUEUED_BYTES_MAX);
         // A caller that yielded more often would have each change sent in a batch of its own.
         match unconstrained(self.0.room.acquire_many(bytes as u32)).await {
             Ok(room) => room.forget(),
             Err(_) => return self.saved_below(u64::MAX).await,
         }
-        let ready = self.queue().add(change, bytes);
+        let ready = self.queue().add_after(first, last, bytes);
         ready.into_iter().for_each(|it| self.start(it));
         Ok(())
     }
@@ -374,7 +394,7 @@ impl Writer {
         };
         let saved_below = match applied {
             Ok(()) => {
-                shared.room.add_permits(batch.bytes);
+                shared.room.add_permits(batch.room);
                 let (ready, saved_below) = self.queue().remove(number, &batch);
                 ready.into_iter().for_each(|it| self.start(it));
                 Ok(saved_below)
@@ -400,9 +420,35 @@ impl Writer {
     }
 }
 
+impl Change {
+    fn bytes(&self) -> usize {
+        self.commands.iter().map(Command::bytes).sum::<usize>() + CHANGE_OVERHEAD_BYTES
+    }
+}
+
+/// The changes before the last, and the last.
+fn in_parts(slot: Slot, mut commands: Vec<Command>, position: &str) -> (Vec<Change>, Change) {
+    let change = |commands, position: &str| Change {
+        slots: vec![slot],
+        commands,
+        position: position.into(),
+    };
+    let is_large = commands.iter().map(Command::bytes).sum::<usize>() > WHOLE_BYTES_MAX;
+    let last = commands.split_off(if is_large { commands.len() - 1 } else { 0 });
+    let first = commands.into_iter().map(|it| change(vec![it], ""));
+    (first.collect(), change(last, position))
+}
+
 impl Queue {
+    /// For changes of the same slots, so at most one new batch need not wait. The last gives back the room of all.
+    fn add_after(&mut self, first: Vec<Change>, last: Change, room: usize) -> Option<Ready> {
+        let ready = (first.into_iter()).fold(None, |ready, it| ready.or(self.add(it, 0)));
+        ready.or(self.add(last, room))
+    }
+
     /// Returns a new batch that need not wait.
-    fn add(&mut self, mut change: Change, bytes: usize) -> Option<Ready> {
+    fn add(&mut self, mut change: Change, room: usize) -> Option<Ready> {
+        let bytes = change.bytes();
         if let Some((held, horizon_ms)) = &mut self.held {
             (change.commands.iter_mut()).for_each(|it| held.note(it, *horizon_ms));
         }
@@ -445,6 +491,7 @@ impl Queue {
         }
         change.commands.iter().for_each(|it| batch.add(it));
         batch.bytes += bytes;
+        batch.room += room;
         open.map_or_else(|| self.ready(number), |_| None)
     }
 
@@ -521,4 +568,36 @@ impl Queue {
 
 fn stamp_start(claim: Claim) -> String {
     format!("{:x}.", claim.name)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// For each batch that a list of this many MiB makes: the position that it saves, and the room that it gives back.
+    fn batches_of_a_list(mib: usize) -> Vec<(String, usize)> {
+        let (slot, item) = (Slot::of(b"list"), vec![b'x'; 1 << 20]);
+        let mut queue = Queue {
+            batches: VecDeque::new(),
+            last_number: 0,
+            lanes: vec![Lane::default(); SlotRange::ALL.count()],
+            held: None,
+        };
+        let mut commands = vec![Command::write("DEL", b"list")];
+        commands.extend((0..mib).map(|_| Command::write("RPUSH", b"list").arg(&item)));
+        let (first, last) = in_parts(slot, commands, "here");
+        let ready = queue.add_after(first, last, 7);
+        assert_eq!(ready.map(|it| it.number), Some(1));
+        let batches = (1..=queue.last_number).map(|it| queue.waiting(it).unwrap());
+        Vec::from_iter(batches.map(|it| (it.slots[&slot].position.clone(), it.room)))
+    }
+
+    #[test]
+    fn a_slot_has_no_position_while_it_has_only_a_part_of_a_key() {
+        let whole = ("here".to_owned(), 7);
+        let mut expected = vec![(String::new(), 0); 5];
+        expected.push(whole.clone());
+        assert_eq!(batches_of_a_list(5), expected);
+        assert_eq!(batches_of_a_list(3), [whole]);
+    }
 }

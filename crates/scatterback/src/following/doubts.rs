@@ -313,27 +313,11 @@ async fn mend_group(
     let mut replies = replies.into_iter();
     for (key, doubt) in group {
         let slot = Slot::of(key);
-        let has_ended = || marks.is_closed() || session.departures.has_left_behind(slot);
-        if has_ended() {
+        if marks.is_closed() || session.departures.has_left_behind(slot) {
             return Ok(false);
         }
-        let mut commands =
+        let commands =
             (doubt.remedy(key, &mut replies, follower.sizes)).with_context(|| failure(key))?;
-        // A large key goes in parts, under the mark of its doubt. The first deletes it and begins it anew, so that a
-        // successor finds it.
-        if commands.len() > 2 {
-            let (last, mut rest) = (commands.split_off(commands.len() - 1), commands.into_iter());
-            let first = Vec::from_iter(rest.by_ref().take(2));
-            for part in [first].into_iter().chain(rest.map(|it| vec![it])) {
-                let position = writer.position(slot);
-                let marked = position.trim_end_matches(IN_DOUBT).to_owned() + IN_DOUBT;
-                writer.write_to(slot, part, &marked).await?;
-                if has_ended() {
-                    return Ok(false);
-                }
-            }
-            commands = last;
-        }
         follower.doubts.remove(key, doubt);
         let old = writer.position(slot);
         let new = follower
@@ -342,7 +326,7 @@ async fn mend_group(
         if !commands.is_empty() || new != old {
             // It may wait for room, and the key must count as doubtful until it has been handed over.
             follower.doubts.add(key, doubt.clone());
-            writer.write_to(slot, commands, &new).await?;
+            writer.write_any_size(slot, commands, &new).await?;
             follower.doubts.remove(key, doubt);
         }
     }
