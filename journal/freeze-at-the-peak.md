@@ -3,6 +3,7 @@
 **Summary.** We killed and paused masters among 24 on separate machines, at 18,750 requests a second for each node and 87% full. No answer was wrong in 71 million.
 After a crash, half of the waiting requests were answered at 150 ms, where this network needs 49. The longest wait was 217 ms, but **with no fault at all it is about 165.**
 No machine was busy. They waited for round trips, which the load triples, and for heirs that had no directories, since wills did not fit a nearly full cluster.
+They now do, which [took the typical waiting request from 117 ms to 94](#the-table-again), and hardly changed the longest wait.
 
 ## The questions
 
@@ -138,3 +139,52 @@ We replayed the run's 161 comebacks through several rules. The last column is th
 
 We chose the last. The one before failed a test: a single stall of 38 ms made that node's verdict take 89 ms nine seconds later.
 **The rules were chosen on this one trace,** which has few long absences. A machine that stalls is now declared dead later, and a first long stall still costs a wrong verdict.
+
+## The table again
+
+Release 0.6.0 and 18f5b8b9 each ran three times on one new set of machines, as release builds. The order was old, old, new, old, new, new, with three runs of an earlier build after the first and the second.
+Each run loaded a new cluster, and had three pauses and three crashes at the peak, 14 s apart. Twelve senders of eight cores carried the load, and a fault's figures leave out at most one that fell behind.
+**No answer was wrong and none was an error, in 432 million.** After the last run, all 28 million keys read back right. The first version did not run.
+
+18f5b8b9 also has [witnesses at any load](witnesses.md) and more polling, so the columns differ by more than this entry's changes. Times are ms from the fault, as medians of nine faults: **half, 90% and the last.**
+
+| phase | crash, 0.6.0 | crash, now | pause, 0.6.0 | pause, now | the limit: crash, pause |
+|---|---|---|---|---|---|
+| verdict | 17 | 16 | 50 | 54 | 4, 50 |
+| five have answered the seal | 26 | 29 | 63 | 67 | 18, 64 |
+| heirs have the map | 41, 45, 48 | 48, 50, 51 | 78, 80, 80 | 85, 88, 92 | 27, 73 |
+| proxies have it | 44, 46, 51 | 51, 52, 56 | 81, 83, 86 | 86, 90, 90 | 31, 77 |
+| heirs have the end or manifest | 78, 83, 83 | **53, 55, 55** | 91, 112, 116 | 89, 99, 99 | 27, 73 |
+| any key can be answered | 99, 104, 114 | **62, 86, 98** | 109, 136, 146 | 107, 117, 128 | 36, 82 |
+| **the backlog is answered** | 117, 152, 214 | **94, 152, 193** | 149, 184, 247 | 142, 181, 237 | 57, 103 |
+| the median sender's longest wait | 163 | 156 | 214 | 192 | 79, 125 |
+| the same in each run | 150, 197, 154 | 137, 185, 135 | 214, 215, 194 | 182, 212, 192 | |
+| the same after the worst fault | 229 | 283 | 255 | 248 | |
+| other keys' longest wait | 93 | 111 | 108 | 112 | 22 |
+| all is in memory | 1,069, 1,430, 1,931 | 1,055, 1,174, 1,424 | 1,027, 1,777, 1,931 | 1,139, 1,227, 1,303 | 600 |
+
+The limit is counted as above, with this network's round trip of 8.5 ms, and 22 for the slowest. A master had about 19 heirs, where it had 12.
+
+| | 0.6.0 | now |
+|---|---|---|
+| faults that had a cold heir | 18 of 18 | **1 of 18** |
+| wrong verdicts, in 5.5 minutes | 0 | 0 |
+| a read in each run: median, slowest 1% | 21, 58; 23, 101; 22, 59 | 15, 56; 15, 46; 15, 84 |
+| a write | 21, 61; 23, 99; 21, 58 | 19, 60; 19, 55; 20, 92 |
+| until all has three copies, of the faults where that ended in time | 6 to 47 s, of 13 | 5 to 57 s, of 14 |
+| a node before a fault: cores used, idle | 1.1, 2.8 | **2.9, 1.3** |
+| its link in and out, and its disk's writes, MB/s | 27, 32, 35 | 29, 35, 36 |
+| the coordinator from the verdict on: its thread runs, queued | 0.11, 0.06 | 0.13, 0.12 |
+| an heir during the backlog: its serving thread runs, queued | 0.49, 0.16 | 0.65, 0.26, polling included |
+| an heir during the replay: link in, MB/s | 106 | 77 |
+| a proxy's cores | 2.1 | **3.4** |
+
+**The heirs are now warm, but the longest wait has gained only 4 to 10%, which is within the runs' spread.** The typical waiting request ends within twice the limit, and the longest wait is about twice its own.
+
+- **What stands in the way is the tail of ordinary requests.** Other keys wait up to 110 ms in the same windows, and the backlog's last tenth takes 40 to 55 ms. With more heirs, the slowest of them is also slower, and the map comes 7 ms later. We did not trace that.
+- **These hosts hardly stalled, so the runs say nothing for or against the new patience.** It rests on the replayed trace and on the simulator. One of the nine pauses had its verdict after 106 ms.
+- **After four deaths in a minute, the wills crowd onto the few nodes that have room.** The last crash of each run had only four to nine heirs, and their replays took 4.3 to 7.1 s, where the release's took 2.5 to 3.9.
+- **Polling gains nothing on such a network.** In one run of the earlier build, 0b2d6984, `--spin off` took a node from 3.05 cores to 1.18, and left the median read at 20 ms.
+  That build sent more datagrams to witnesses. Its slowest 1% of reads took 170 to 300 ms, and its longest waits about 250. So in these tunnels, packets cost more than round trips save.
+
+**`thousand-promise` failed with 0b2d6984,** in two runs on a virtual machine whose host withheld much processor time. Its keys were back after up to 2,864 and 2,938 ms, where the release passed with 1,056 and 810. A third run of each could not load its keys.
