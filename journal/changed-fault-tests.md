@@ -812,3 +812,7 @@ Each file lists the changes and their verdicts. Their second and third readers a
 ## Deadlines between the bounds
 
 - [waiting-for-the-bounds.md](changed-fault-tests/waiting-for-the-bounds.md)
+
+## Files on slow disks, and a corrected clock
+
+- [files-on-slow-disks.md](changed-fault-tests/files-on-slow-disks.md)

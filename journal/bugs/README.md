@@ -10,6 +10,8 @@ A name such as `disk/dead_disk_counts` is that of a script from one of those. [T
 Many of these have [a test that is expected to fail](../../testing/expected-failures.md).
 
 - [left-by-the-new-follow](left-by-the-new-follow.md): Faults of the rebuilt `follow`, of which two are left
+- [local-cluster-cannot-roll-back](local-cluster-cannot-roll-back.md): A local cluster could not roll back to 0.6.0
+- [keyless-time-lags](keyless-time-lags.md): `TIME` lags by a hidden pause
 - [reads-counted-late](reads-counted-late.md): A test compared a count of reads that was still on its way
 - [left-by-the-new-follow](left-by-the-new-follow.md): Six faults of the rebuilt `follow`
 - [scars-after-the-ending](scars-after-the-ending.md): Slots were refused again after `torn` had ended all refusals

@@ -6,7 +6,8 @@
 
 use super::{Credentials, Process, Role, Settings, StoreKind};
 use crate::flags::word;
-use scatterback_protocol::Addr;
+use crate::server::threads::{CORES_FOR_ANSWERING_THREAD, CORES_FOR_REPLICATION_THREAD};
+use scatterback_protocol::{Addr, FeatureLevel};
 use scatterback_runtime::Cores;
 use std::fmt::Display;
 use std::net::Ipv4Addr;
@@ -102,7 +103,19 @@ impl Plan<'_> {
         }
         // A node cannot tell that it shares its cores with others.
         let share = (cores / settings.nodes).max(1);
-        node.flag("cores", share);
+        // A cluster that is held below this level may roll back to a program that has no `--cores`.
+        if (settings.feature_level_max).is_some_and(|it| it < FeatureLevel::RELEASE_0_7.0) {
+            for (thread, least) in [
+                ("replication-thread", CORES_FOR_REPLICATION_THREAD),
+                ("answering-thread", CORES_FOR_ANSWERING_THREAD),
+            ] {
+                if share < least {
+                    node.flag(thread, "off");
+                }
+            }
+        } else {
+            node.flag("cores", share);
+        }
         let leaves_no_room = share == 1 && settings.nodes > POLLING_ON_ONE_CORE_MAX;
         if leaves_no_room || share * settings.nodes > Cores::of_this_process().count {
             node.flag("spin", "off");
@@ -248,4 +261,30 @@ fn list(count: usize, addr: impl Fn(usize) -> Addr) -> String {
         .map(|index| addr(index).to_string())
         .collect::<Vec<_>>()
         .join(",")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cluster_that_can_roll_back_gets_no_budget_of_cores() {
+        let has_budget = |feature_level_max| {
+            let settings = &Settings {
+                feature_level_max,
+                ..Settings::default()
+            };
+            let (program, dir) = (Path::new("scatterback"), Path::new("cluster"));
+            let plan = Plan {
+                program,
+                dir,
+                settings,
+            };
+            plan.node(0).argv.iter().any(|it| it == "--cores")
+        };
+        assert_eq!(
+            [Some(11), Some(12), None].map(has_budget),
+            [false, true, true]
+        );
+    }
 }

@@ -6,7 +6,7 @@ mod monitor;
 pub mod node;
 mod page;
 pub mod proxy;
-mod threads;
+pub mod threads;
 pub mod watcher;
 
 use crate::flags;

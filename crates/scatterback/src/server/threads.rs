@@ -5,8 +5,8 @@ use clap::Args;
 use scatterback_runtime::{Cores, PortThreads};
 use std::num::NonZeroUsize;
 
-const CORES_FOR_REPLICATION_THREAD: usize = 4;
-const CORES_FOR_ANSWERING_THREAD: usize = 6;
+pub const CORES_FOR_REPLICATION_THREAD: usize = 4;
+pub const CORES_FOR_ANSWERING_THREAD: usize = 6;
 /// The serving and replication threads, and the disk's worker.
 const OTHER_POLLERS: usize = 3;
 /// Beyond this, the serving thread is the limit.

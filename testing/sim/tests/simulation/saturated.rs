@@ -47,11 +47,17 @@ fn a_move_does_not_queue_behind_the_cleaners() {
 #[test]
 fn small_files_are_deleted_as_fast_as_they_are_made() {
     saturated(|world| {
-        let healths = healths(world);
-        let needed = healths.iter().map(|health| health.segments).sum::<u64>() * COPIES as u64;
-        let files: u64 = healths.iter().map(|health| health.replicas).sum();
+        // A merge frees many segments at once, and their files go a moment later. So one look says little.
+        let (mut needed, mut files) = (0, 0);
+        for _ in 0..10 {
+            for health in healths(world) {
+                needed += health.segments * COPIES as u64;
+                files += health.replicas;
+            }
+            world.run_for(SECOND * 2);
+        }
         assert!(
-            files < needed + needed / 5,
+            files < needed + needed * 3 / 20,
             "{files} files, and {needed} are needed"
         );
     });

@@ -315,6 +315,10 @@ fn a_master_that_has_hidden_a_pause_shows_no_expired_key_to_a_witnessed_read() {
     play_with(roomy, clock_is_corrected_before_a_witness_answers);
     play_with(roomy, key_expires_in_a_longer_hidden_pause);
     play_with(roomy, clock_is_corrected_after_a_longer_pause);
+    play_with(
+        roomy,
+        clock_is_corrected_after_a_longer_pause_and_a_spare_answers,
+    );
 }
 
 /// A key's lifetime, and a pause, in milliseconds. The witnesses' clocks show only the second pause.
@@ -339,6 +343,12 @@ pub fn clock_is_corrected_after_a_longer_pause(world: &mut World) {
     // A spare's answer would put the master in doubt again, and have it refuse for that reason.
     read_after_expiry(world, LONGER, |world, subject| {
         correct_clock(world, subject, MS)
+    });
+}
+
+fn clock_is_corrected_after_a_longer_pause_and_a_spare_answers(world: &mut World) {
+    read_after_expiry(world, LONGER, |world, subject| {
+        correct_clock(world, subject, MS * 10)
     });
 }
 
