@@ -188,3 +188,14 @@ The limit is counted as above, with this network's round trip of 8.5 ms, and 22 
   That build sent more datagrams to witnesses. Its slowest 1% of reads took 170 to 300 ms, and its longest waits about 250. So in these tunnels, packets cost more than round trips save.
 
 **`thousand-promise` failed with 0b2d6984,** in two runs on a virtual machine whose host withheld much processor time. Its keys were back after up to 2,864 and 2,938 ms, where the release passed with 1,056 and 810. A third run of each could not load its keys.
+
+There was then time for one run of each workload with 18f5b8b9. **So we have not shown that they are no worse.** We kept only these figures, in ms, and not the full lists of failed checks.
+
+| workload | build | verdict | all keys back, for each fault | all in memory | other keys' longest wait |
+|---|---|---|---|---|---|
+| `thousand-promise` | 0.6.0, while the host withheld 108 s | fails | 989, 3,092 | 3,136, 4,575 | 1,929 |
+| | 18f5b8b9 | **fails:** other keys may wait 1,000 | 1,623, 751 | 2,927, 1,662 | 1,419 |
+| `unplugged` | 0.6.0 | passes | 199, 157, 141 | 1,278, 689, 255 | 61 |
+| | 18f5b8b9 | **fails:** keys must be back in 200 | 186, 203, 148 | 870, 731, 429 | 76 |
+| `rack` | 0.6.0 | passes | 303 | 644 | 83 |
+| | 18f5b8b9 | passes | 354 | 634 | 114 |
