@@ -32,8 +32,32 @@ The mends of these last finds were checked only with their finders' scripts, and
 - Fourteen scenarios of the audit passed with seed 90117: 63 promises kept, none broken and 102 unchecked, in 11.6 million requests and 440 faults. The others were not run.
 - **Its `power-cut-confirmed` still fails,** with seeds 71011, 71021 and 71023, three at once on six cores. All 15 illegal histories are of expiring keys. Those that we could place had a key served up to about 30 ms after its date, where it allows 5. We saw none early, but did not place them all.
 
+## The tests of the work on speed
+
+Five independent tests of about 25 minutes each tried the changes to reads, wills, freeing, messages, doors, `follow` and expiry. They found seven faults that the changes had made, and seven older ones.
+
+| made by the changes | harm |
+|---|---|
+| A dead heir's copies stood in for its sources with no durable mark | Intact keys vanished after an accepted loss. |
+| An `UNWATCH` at another node made ioredis pass for go-redis | A confirmed write was lost. |
+| [A key was mended in parts](bugs/key-mended-in-parts.md), with two symptoms | Two kills of `follow` lost a list, and one ended the next run. |
+| A pop with `COUNT` passed over a key that was not empty | A wrong answer, with no fault. |
+| Four nodes kept no room for a lost disk | Copies stuck on filled disks, more often than before. |
+| [A local cluster could not roll back](bugs/local-cluster-cannot-roll-back.md) | A node stayed down. |
+| The advice to flush before `follow --replace` | It failed on default nodes, and could empty other slots. |
+
+The mends of these had no independent test of their own. The changes to witnesses held, in 3.06 million checked reads under faults and about 950 hidden pauses. So did those to freeing, in 6.3 million reads across 355 verdicts.
+
+To find tests that fail by chance, we ran 839 of those that use real processes or sockets five times each, ten at once on eight cores. Only [one](bugs/reads-counted-late.md) ever failed.
+
 ## Leads that nobody has followed
 
+- After a restart of everything, a proxy's `CONFIG SET` once said OK while one node lacked the value.
+- A shortened chain of sources keeps `awaits_copies`, so a failback might put off copies while nothing is served. That needs 64 sources.
+- Seed 759 of efa432f8 and 61f911c3 got `-OOM` for 100 s on small disks. It passes since the changes to the reserve, which may only have dealt it anew.
+- The benchmark's test `witness_names_the_master_...` hung once for seven minutes, at a load of 100.
+- Under repeated stalls of 8 ms, a client that never pauses got up to 3,238 refusals, where it had got 1,101.
+- On starved cores, the record's `full` mix has requests that wait over 30 s, mostly behind requests across slots.
 - One go-redis pipeline ran twice through a proxy, which may have been the library's resend. One direct scan of it missed 7 of 300 keys.
 - A node that is stopped while another is cleanly away often takes 45 s to exit.
 - Two `restore`s that are killed together leave staging keys, which get into snapshots.

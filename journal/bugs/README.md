@@ -12,6 +12,8 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [left-by-the-new-follow](left-by-the-new-follow.md): Faults of the rebuilt `follow`, of which two are left
 - [local-cluster-cannot-roll-back](local-cluster-cannot-roll-back.md): A local cluster could not roll back to 0.6.0
 - [keyless-time-lags](keyless-time-lags.md): `TIME` lags by a hidden pause
+- [reboot-counts-old-lag](reboot-counts-old-lag.md): A reboot of every machine shortens lifetimes by the dates' earlier lag
+- [hsetex-pipeline-is-slow](hsetex-pipeline-is-slow.md): A pipeline of `HSETEX` on one hash is slow through a proxy
 - [reads-counted-late](reads-counted-late.md): A test compared a count of reads that was still on its way
 - [scars-after-the-ending](scars-after-the-ending.md): Slots were refused again after `torn` had ended all refusals
 - [repairs-on-filled-disks](repairs-on-filled-disks.md): Repairs on filled disks stop deletes, and use up the reserve
