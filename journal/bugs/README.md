@@ -65,6 +65,8 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [resent-pipeline-reversed](resent-pipeline-reversed.md): A write that is sent again runs after the ones behind it
 - [restore-on-full-disks](restore-on-full-disks.md): `restore` on full disks waits two minutes, and leaves half-built keys
 - [room-for-each-source](room-for-each-source.md): After repeated deaths during replays, a nearly empty node answered `-OOM`
+- [superseded-source-without-a-mark](superseded-source-without-a-mark.md): Inherited keys vanished after an accepted loss
+- [filled-disks-among-four-and-drain](filled-disks-among-four-and-drain.md): On filled disks, copies stick among four nodes, and `drain` moves no slots
 - [room-for-failures-missing](room-for-failures-missing.md): The room for two failures, or for a restart's copies, can be missing
 - [rust-transaction-unrouted](rust-transaction-unrouted.md): A Rust transaction whose commands share a first argument follows redirections until its timeout
 - [returned-slots-skip-the-roll](returned-slots-skip-the-roll.md): A confirmed message was lost while slots returned to a restarted node

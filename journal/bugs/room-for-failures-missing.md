@@ -25,4 +25,4 @@ And an owner that skips dead sources for a living one reports them as replayed, 
 
 **Cost.** A digest has one more optional field. Under `--durability memory`, or after a loss was accepted, it is not set, and the copies can stick as before.
 
-**Tests.** `copies_finish_on_well_filled_disks_after_restarts_of_everything_in_a_row` was the expected failure, and now has five restarts in place of three. The mutants are `KeepSupersededSources` and `InheritedBeforeCopied`, and [the model](../../testing/model/src/unlisted.rs) has two more flaws.
+**Tests.** `copies_finish_on_well_filled_disks_after_restarts_of_everything_in_a_row` was the expected failure, and now runs with three restarts and with five. The mutants are `KeepSupersededSources` and `InheritedBeforeCopied`, and [the model](../../testing/model/src/unlisted.rs) has two more flaws.

@@ -13,3 +13,13 @@ These came with [dead-logs-take-turns.md](../dead-logs-take-turns.md). No limit,
 ## A second reading
 
 A reader who wrote none of this found `CopiesAlwaysGiveWay`, `every_mutant_is_caught` and the test of a move as strict as before. The test of rests is exact, but of a weaker rule. The replaced mark is as strict, but an early offer for want of handles now has no mark.
+
+## Tests that were loosened, and restored
+
+An independent test of the changes for filled disks read their tests too, and found three weaker than before. None of the three changes had been recorded.
+
+| test | what the reader found | now |
+|---|---|---|
+| `copies_finish_on_well_filled_disks_after_restarts_of_everything_in_a_row` | It has the set-up and final condition of the expected failure, and five restarts are harder than three. But it allowed 65 s in place of 60, and checked nothing after the third. | It allows 60 s, and runs with three restarts and with five. |
+| `heir_dies_before_it_reports_its_copies` | 1de159da removed the demand that no segment of the source is left on any disk. | It is back, but for the disk of an heir that was killed and stays down, which can free nothing. With that disk counted, it failed in the three worlds with a killed heir that we ran, and in none of the three with an isolated one. The reader has not seen this exception. |
+| `copies_outlast_the_delay_of_repairs` | 13671110 took out the filling of the disks, and raised the room in `fill_disks` from 170 segments to 260. | `nor_do_they_on_disks_that_clients_have_filled` runs it on filled disks, with both rooms. The other users of `fill_disks` still have 260, and were not run again with 170. |

@@ -7,6 +7,7 @@ use crate::store::{Change, Store};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::LogId;
 use scatterback_protocol::map::{Assignment, MapChange, Source};
+use scatterback_protocol::segment::DurableMark;
 use std::collections::BTreeMap;
 
 pub fn drop_sources(running: &BTreeMap<LogId, Recovery>, store: &mut Store) {
@@ -23,6 +24,14 @@ pub fn drop_sources(running: &BTreeMap<LogId, Recovery>, store: &mut Store) {
     };
     for assignment in Vec::from_iter(store.draft().map.assignments().filter_map(shortened)) {
         Mark::SupersededSourcesDropped.hit();
+        // Only the mark keeps the copies in the log if its end is lost (rule: guesses-keep-what-is-intact).
+        let heir = assignment.sources[0].log;
+        let record = &store.draft().logs[&heir];
+        let head = record.valid_end().and_then(|it| it.head);
+        let mark = DurableMark::from(head.expect("its end has a digest"));
+        if record.durable_mark < mark && !Mutant::DropSourcesUnmarked.is_on() {
+            store.propose(Change::DurableMark(heir, mark));
+        }
         store.propose(Change::Map(MapChange::Assignment(assignment)));
     }
 }

@@ -10,6 +10,7 @@ use scatterback_sim::clients::{Command, KeyKind, Request};
 use scatterback_sim::world::Id;
 use scatterback_sim::world::network::{Fate, Packet, id_of};
 use scatterback_sim::{Promise, Setup, World};
+use std::time::Duration;
 
 /// Each log has about 60 segments, and each disk three times as many.
 pub fn setup(seed: u64) -> Setup {
@@ -31,19 +32,25 @@ fn await_copies(world: &mut World, count: usize, is_heir: impl Fn(Id) -> bool) {
 }
 
 fn segments_on_disks(world: &World, log: LogId) -> usize {
-    let files = world
-        .nodes()
-        .flat_map(|it| world.processes[it].disk.files());
+    segments_at(world, world.nodes(), log)
+}
+
+fn segments_at(world: &World, nodes: impl Iterator<Item = Id>, log: LogId) -> usize {
+    let files = nodes.flat_map(|it| world.processes[it].disk.files());
     let its = files.filter(|it| Key::from_file_name(it.0).is_some_and(|it| it.log == log));
     its.map(|it| it.1.len()).sum::<usize>() / world.setup.segment_bytes
 }
 
-fn is_needed(world: &World, log: LogId) -> bool {
+pub fn is_needed(world: &World, log: LogId) -> bool {
     let mut assignments = world.observer.map.assignments();
     assignments.any(|it| it.log == log || it.sources.iter().any(|it| it.log == log))
 }
 
 fn demand_all_freed(world: &mut World) {
+    demand_all_freed_within(world, SECOND * 65);
+}
+
+fn demand_all_freed_within(world: &mut World, limit: Duration) {
     let is_done = |it: &World| {
         it.observer
             .map
@@ -51,7 +58,7 @@ fn demand_all_freed(world: &mut World) {
             .all(|it| it.sources.is_empty())
     };
     world.run_for(SECOND * 5);
-    if !world.run_until(SECOND * 60, is_done) {
+    if !world.run_until(limit - SECOND * 5, is_done) {
         Promise::Recovery.fail("the copies are stuck");
     }
 }
@@ -251,12 +258,29 @@ fn segments_short(world: &mut World) -> u64 {
 
 #[test]
 fn repairs_that_are_put_off_stop_neither_deletes_nor_the_copies_of_a_dead_log() {
-    play_with(setup, copies_outlast_the_delay_of_repairs);
+    play_with(setup, |world| {
+        give_room(world, world.nodes(), 90);
+        world.run_for(SECOND * 4);
+        copies_outlast_the_delay_of_repairs(world);
+    });
+}
+
+#[test]
+fn nor_do_they_on_disks_that_clients_have_filled() {
+    play_with(setup, |world| {
+        give_room(world, world.nodes(), 170);
+        grow_until_refused(world).expect("the disks fill before the memory does");
+        give_room(world, world.nodes(), 90);
+        copies_outlast_the_delay_of_repairs(world);
+    });
+    play_with(setup, |world| {
+        fill_disks(world);
+        give_room(world, world.nodes(), 90);
+        copies_outlast_the_delay_of_repairs(world);
+    });
 }
 
 fn copies_outlast_the_delay_of_repairs(world: &mut World) {
-    give_room(world, world.nodes(), 90);
-    world.run_for(SECOND * 4);
     let is_fetch = |it: &Packet| matches!(&it.message, Message::Master(ToMaster::Fetch(it)) if it.purpose == Purpose::Replayed);
     world.obstruct(Fate::Lost, FOREVER, is_fetch);
     world.kill(0);
@@ -366,24 +390,29 @@ fn is_drop_of_sources(packet: &Packet) -> bool {
 
 #[test]
 fn copies_finish_on_well_filled_disks_after_restarts_of_everything_in_a_row() {
+    play_with(much_data, |world| restart_in_a_row(world, 3));
     play_with(much_data, restarts_come_just_as_the_copies_end);
 }
 
-/// Four restarts are each cut short by the next, just before their old logs would be freed.
 pub fn restarts_come_just_as_the_copies_end(world: &mut World) {
+    restart_in_a_row(world, 5);
+}
+
+/// Each restart but the last is cut short by the next, just before its old logs would be freed.
+fn restart_in_a_row(world: &mut World, count: usize) {
     give_room(world, world.nodes(), 120);
     grow_until_refused(world).expect("the disks fill before the memory does");
     let restart = |world: &mut World| {
         world.everyone().for_each(|id| world.kill(id));
         world.end_faults();
     };
-    for _ in 0..4 {
+    for _ in 1..count {
         restart(world);
         world.obstruct(Fate::Lost, FOREVER, is_drop_of_sources);
         world.run_for(SECOND * 20);
     }
     restart(world);
-    demand_all_freed(world);
+    demand_all_freed_within(world, SECOND * 60);
     give_unlimited_room(world);
 }
 
@@ -410,6 +439,10 @@ pub fn heir_dies_before_it_reports_its_copies(world: &mut World) {
     }
     world.run_for(SECOND * 10);
     assert!(!is_needed(world, subject.log));
+    // A killed heir cannot free its own replicas.
+    let is_killed = |node| node == heir && world.setup.seed.is_multiple_of(2);
+    let running = world.nodes().filter(|&it| !is_killed(it));
+    assert_eq!(segments_at(world, running, subject.log), 0);
     world.nodes().for_each(|id| world.kill(id));
 }
 
