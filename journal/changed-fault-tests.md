@@ -801,6 +801,7 @@ Each file lists the changes and their verdicts. Their second and third readers a
 - [margin-for-the-clocks.md](changed-fault-tests/margin-for-the-clocks.md)
 - [dead-logs.md](changed-fault-tests/dead-logs.md)
 - [messages-and-stalls.md](changed-fault-tests/messages-and-stalls.md)
+- [settings-and-watches.md](changed-fault-tests/settings-and-watches.md)
 
 ## Wills that fit
 

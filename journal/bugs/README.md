@@ -10,6 +10,8 @@ A name such as `disk/dead_disk_counts` is that of a script from one of those. [T
 Many of these have [a test that is expected to fail](../../testing/expected-failures.md).
 
 - [left-by-the-new-follow](left-by-the-new-follow.md): Faults of the rebuilt `follow`, of which two are left
+- [messages-across-slots-out-of-order](messages-across-slots-out-of-order.md): A script across slots publishes after later writes to its keys
+- [leaver-misses-own-message](leaver-misses-own-message.md): A subscriber that leaves at once misses its own transaction's message
 - [reads-counted-late](reads-counted-late.md): A test compared a count of reads that was still on its way
 - [left-by-the-new-follow](left-by-the-new-follow.md): Six faults of the rebuilt `follow`
 - [scars-after-the-ending](scars-after-the-ending.md): Slots were refused again after `torn` had ended all refusals

@@ -10,7 +10,7 @@
 
 **Cause.** An offer set aside one element, by count. If a later command had anything spare, or an offer of its own, it then ran on all of its keys and with its whole count.
 
-**Fix.** An offer sets aside as many elements as its command asks for. A later command passes over each key that has too few for both.
+**Fix.** An offer sets aside as many elements as its command asks for. A later command passes over each key that is all set aside, and waits at one that has more, but too few for both.
 
 | other option | against |
 |---|---|
@@ -21,6 +21,20 @@
 **What it costs.** A client that comes for its offer looks its keys up twice, if it has several. Consumers that ask for more than there is get their offers one after another.
 
 **What remains.** If a key has enough for two waiters, the one whose proxy is back first gets the first element.
+
+## The first fix passed over too much
+
+**Found by** an independent test of the change (`count_passes_over_urgent`).
+
+**How it showed.** A proxy's client waits in `BLPOP hi`. Another pushes five jobs, and sends `BLMPOP 0 2 hi lo LEFT COUNT 10`. It got the job of `lo`, although `hi` kept four: 60 times in 60 at a node, and 17 at a proxy. `BZMPOP` did the same, and `XREADGROUP` left `hi` out.
+
+**Cause.** d3cae609 took a key with too few for both for an empty one.
+
+**Fix.** The command waits for that key's offers, and takes from no later key meanwhile. A read of streams takes from none at all, since it answers for all of them. Those behind it in the line of another key still get their turn. The script then saw none in 120, and the three variants of `offered_waiter_takes_anothers` none in 420.
+
+**What it costs.** Such a command waits for a proxy's round trip, or until the offer lapses, although another of its keys has jobs.
+
+**The tests** are `a_pop_of_several_elements_does_not_pass_over_a_key_that_has_more_than_is_offered` and `a_pop_that_waits_for_an_offer_of_one_key_leaves_its_other_key_to_those_behind_it`. Both failed before.
 
 ## Bells
 

@@ -1,6 +1,6 @@
 # A node's stall changed the order of writes
 
-**State:** fixed for 0.7.0.
+**State:** fixed for 0.7.0, except behind a refusal after a stall of under 5 ms. That is a known issue.
 
 **Found by** an independent test of 88878fe3 (`threads/stall_lets_write_pass_refused` and `stall_lets_write_pass_closed`).
 

@@ -1,6 +1,6 @@
 # go-redis 8 reports success for a transaction that never ran
 
-**State:** open for one `Watch` [on connections that begin with a bare `info`](../refused-watches.md#success-for-a-transaction-that-never-ran). We took a fix back, because it lost confirmed writes.
+**State:** open [on connections that begin with a bare `info`](../refused-watches.md#success-for-a-transaction-that-never-ran). We took two fixes back, because they lost confirmed writes.
 
 **How it shows.** With go-redis 8.11.5, an outdated map, no redirects and `info` on each new connection, 163 of 200 `Watch`es returned nil without having run.
 
@@ -17,12 +17,15 @@ So 29 of 30 transactions overwrote a rival's confirmed `INCRBY`, in 3 of 3 runs,
 
 **The fix** goes by what the two libraries do next. go-redis waits for the reply. So a nameless client's `WATCH` is held for 20 ms, and gets `-MOVED` if anything arrives behind it.
 With ioredis 5.4.1 and no ready check, 9 of 10 transactions that did not await their `WATCH` lost a write, and all 5 pipelines failed. Now all 20 of that script abort, as they do with the defaults.
-And go-redis 8 answers a refused `WATCH` with `unwatch`, after which its connection is known for what it is. With version 8.11.5, 170 of 200 `Watch`es falsely succeeded, and now 1.
+
+**What else we tried.** go-redis 8 answers a refused `WATCH` with `unwatch`, so 6afcc741 took such a connection for that library's. With version 8.11.5, 1 of 200 `Watch`es then falsely succeeded, where 170 had.
+But ioredis sends `unwatch`, which has no key, to a random node, and so also to the one that has refused. Its next `WATCH` there got `-TRYAGAIN`.
+An independent test of the change showed that (`ioredis_unwatch`): with the defaults of ioredis 5.4.1, 11 and 8 of 40 clients lost a confirmed write after a second move, and none had before. We removed the marking. go-redis 8 is back at 170 of 200, as with 1ab5973c.
 
 **The cost.** A nameless go-redis waits 20 ms for each `-TRYAGAIN` at a former owner.
 
-**What remains.** The first redirected `WATCH` of such a connection of go-redis 8, since ioredis with its defaults has sent the same bytes until then, and any other answer would bring it the bug below.
+**What remains.** Each redirected `WATCH` of such a connection of go-redis 8, since ioredis with its defaults can send the same bytes, and any other answer would bring it the bug below.
 Without its ready check, ioredis can still lose a write if it does not await the `WATCH`, and sends the read over 20 ms later: 5 of 5 did at 50 ms, and none at 3 ms.
 An awaited `WATCH` of it still tries nodes at random, and failed once in 20 with too many redirections.
 
-**The tests** are `a_watch_is_redirected_like_the_read_that_was_sent_with_it`, `but_not_again_once_it_has_answered_that_with_unwatch`, and an expected failure for each remainder. They show the node's answers, and run neither library.
+**The tests** are `a_watch_is_redirected_like_the_read_that_was_sent_with_it`, `ioredis_is_still_redirected_after_an_unwatch`, and an expected failure for each remainder. They show the node's answers, and run neither library.

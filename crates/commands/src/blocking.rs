@@ -307,9 +307,15 @@ fn set_aside<'a>(
         let offers = &waiters.offers;
         sees_all || offers.is_for(client, stock) || offers.leave_enough(stock, door, now)
     };
-    let others = stocks.iter().filter(|it| !is_spare(it, door));
+    // A key that will have something left is not passed over, so the command waits for that key's offers. A pop still
+    // takes from a key before it, whereas a read of streams answers for all of them at once.
+    let short = (stocks.iter())
+        .find(|it| !is_spare(it, door) && it.count > waiters.offers.set_aside(it, door, now));
+    let end = short.map_or(usize::MAX, |it| it.group.map_or(it.position, |_| 0));
+    let may_take = |stock| is_spare(stock, door) && stock.position < end;
+    let others = stocks.iter().filter(|it| !may_take(it));
     let others = &*(request.arena).alloc_slice_copy(&Vec::from_iter(others.map(|it| it.position)));
-    match (stocks.iter().find(|it| is_spare(it, door)), door) {
+    match (stocks.iter().find(|it| may_take(it)), door) {
         (Some(stock), Some(door)) => {
             let since = waiters.offers.make(client, door, stock, now);
             let wait = request
@@ -334,7 +340,11 @@ fn set_aside<'a>(
         (None, _) if stocks.is_empty() => Ok((&[], false)),
         (None, _) => {
             let is_for_others = stocks.iter().any(|it| is_spare(it, None));
-            waiters.pass_after(client, door.filter(|_| is_for_others));
+            // Those behind it in the line of a key that has enough need not wait with it.
+            let written = waiters.written.front().map(Vec::as_slice);
+            if !(stocks.iter()).any(|it| Some(it.key) == written && is_spare(it, door)) {
+                waiters.pass_after(client, door.filter(|_| is_for_others));
+            }
             Ok((others, true))
         }
     }

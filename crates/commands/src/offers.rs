@@ -54,13 +54,17 @@ impl Offers {
         (self.by_client.get(&client)).is_some_and(|it| it.source == source(stock))
     }
 
-    /// Whether a command can take its fill, and still leave what is set aside. For a waiter of a proxy, that proxy's
-    /// lapsed offers count too.
+    /// Whether a command can take its fill, and still leave what is set aside.
     pub fn leave_enough(&self, stock: &Stock, door: Option<Door>, now: Time) -> bool {
+        let set_aside = self.set_aside(stock, door, now);
+        set_aside == 0 || stock.count >= set_aside + wanted(stock)
+    }
+
+    /// For a waiter of a proxy, that proxy's lapsed offers count too.
+    pub fn set_aside(&self, stock: &Stock, door: Option<Door>, now: Time) -> u64 {
         let count = |door| (self.counts.get(&(source(stock), door)).copied()).unwrap_or(0);
         let silent = door.filter(|&it| self.silent_since(it).is_some_and(|at| now < at + TERM));
-        let set_aside = count(None) + silent.map_or(0, |it| count(Some(it)));
-        set_aside == 0 || stock.count >= set_aside + wanted(stock)
+        count(None) + silent.map_or(0, |it| count(Some(it)))
     }
 
     /// Returns the time from which the client's claims count. Those of one silence end together, or the waits for

@@ -101,15 +101,7 @@ pub fn unwatch(request: &mut Request) -> Outcome {
     if request.session.transaction.is_some() {
         return push(request, queued_unwatch()?, None);
     }
-    let session = &mut *request.session;
-    // So go-redis 8 answers a refused `WATCH`, however it has greeted.
-    if request.args[0] == b"unwatch"
-        && session.watched.lacks_guard(None)
-        && (session.last_request.1).is_some_and(|it| it.name().as_str() == "watch")
-    {
-        session.greets_as_go_redis = Some(true);
-    }
-    session.watched.clear(&mut request.shared.watches);
+    request.session.watched.clear(&mut request.shared.watches);
     request.reply.ok();
     Ok(())
 }

@@ -320,12 +320,12 @@ pub fn wait_at(rig: &mut Rig, proxy: u64, link: usize, take: &str) {
 }
 
 /// Which of these links have got an offer since they were last read.
-fn offered(rig: &mut Rig, links: RangeInclusive<usize>) -> Vec<usize> {
+pub fn offered(rig: &mut Rig, links: RangeInclusive<usize>) -> Vec<usize> {
     Vec::from_iter(links.filter(|&it| rig.read(it).starts_with("-LATE")))
 }
 
 /// A rig with 10 more clients, and a stream `s` whose group `g` has been given all.
-fn with_queues() -> Rig {
+pub fn with_queues() -> Rig {
     let mut rig = Rig::new();
     (4..14).for_each(|it| rig.clients.open(ClientId(it)));
     rig.ask("XADD s * f old;XADD s * f old;XGROUP CREATE s g $");

@@ -236,3 +236,21 @@ fn known_bug_riders_that_wait_for_a_dead_master_stop_a_hot_key() {
         "the healthy payments have nearly stopped: {beside_many}, and not {beside_few}"
     );
 }
+
+#[test]
+#[should_panic(expected = "its own message is missing")]
+fn known_bug_a_subscriber_that_leaves_behind_its_own_transaction_misses_its_message() {
+    let gets_it = |behind: &str| {
+        let mut rig = Rig::new();
+        rig.ask("HELLO 3;SUBSCRIBE {c}a");
+        rig.send(
+            0,
+            &format!("MULTI;SET {{c}}k 1;PUBLISH {{c}}a news;EXEC;{behind}"),
+        );
+        rig.save();
+        rig.wait_ms(100);
+        rig.read(0).contains("news")
+    };
+    assert!(gets_it("PING"));
+    assert!(gets_it("UNSUBSCRIBE"), "its own message is missing");
+}

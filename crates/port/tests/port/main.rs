@@ -29,6 +29,7 @@ mod leaving;
 mod losses;
 mod maps;
 mod messages;
+mod offers;
 mod operating;
 mod ordering;
 mod pairs;

@@ -169,7 +169,13 @@ fn so_is_a_nameless_client_that_greets_as_go_redis_does() {
         let mut rig = Rig::new();
         rig.ask(greeting);
         rig.host.access = Access::Moved(addr(2));
-        assert!(rig.ask_patiently("watch k").starts_with(code), "{greeting}");
+        let mut reply = rig.ask("watch k");
+        // Only this answer waits, for what may follow the `WATCH`.
+        if code.starts_with("-TRYAGAIN") {
+            rig.wait_ms(20);
+            reply += &rig.read(0);
+        }
+        assert!(reply.starts_with(code), "{greeting}: {reply}");
         // It may be one that has sent its transaction already.
         rig.host.access = Access::Open;
         assert!(!rig.ask(GUARDED).ends_with("+OK"), "{greeting}");
@@ -235,15 +241,16 @@ fn known_bug_a_watch_of_go_redis_8_is_redirected_after_a_bare_info() {
     );
 }
 
+/// ioredis sends `unwatch` to a random node, so also to the one that has refused its `WATCH`.
 #[test]
-fn but_not_again_once_it_has_answered_that_with_unwatch() {
-    for (between, code) in [("unwatch", "-TRYAGAIN"), ("get k;unwatch", "-MOVED")] {
+fn ioredis_is_still_redirected_after_an_unwatch() {
+    for between in ["unwatch", "get k;unwatch"] {
         let mut rig = Rig::new();
         rig.ask("info");
         rig.host.access = Access::Moved(addr(2));
         rig.ask("watch k");
         rig.ask(between);
-        assert!(rig.ask_patiently("watch k").starts_with(code), "{between}");
+        assert!(rig.ask("watch k").starts_with("-MOVED"), "{between}");
     }
 }
 

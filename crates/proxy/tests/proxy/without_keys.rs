@@ -136,30 +136,43 @@ fn a_change_of_the_functions_takes_no_revision_from_after_its_clients_close_but_
 /// The node refuses the older setting until it has had the newer one.
 #[test]
 fn a_setting_undoes_a_later_one_only_if_its_client_is_still_there() {
-    const NAME: &str = "slowlog-log-slower-than";
-    for (stays, has_rival, expected) in [(false, true, 2), (true, true, 1), (false, false, 1)] {
-        let is_over = Arc::new(AtomicBool::new(false));
-        let is_ready = is_over.clone();
-        let rig = Rig::real(
-            |_| {},
-            move |it| {
-                (it.command.contains("than 1") && !is_ready.load(SeqCst))
-                    .then(|| "-TRYAGAIN later".into())
-            },
-        );
-        let mut client = rig.connect();
-        client.ask(&format!("CONFIG SET {NAME} 1"), 0);
-        let client = stays.then_some(client);
-        rig.await_request("than 1", 0);
-        sleep(PATIENCE);
-        if has_rival {
-            assert_eq!(rig.connect().ask(&format!("CONFIG SET {NAME} 2"), 1), "+OK");
+    let (slowlog, rate) = ("slowlog-log-slower-than", "disk-rate");
+    for (name, other) in [(slowlog, rate), (rate, slowlog)] {
+        for (stays, has_rival, expected) in [(false, true, 2), (true, true, 1), (false, false, 1)] {
+            let is_over = Arc::new(AtomicBool::new(false));
+            let is_ready = is_over.clone();
+            let rig = Rig::real(
+                |_| {},
+                move |it| {
+                    (it.command.contains(&format!("{name} 1")) && !is_ready.load(SeqCst))
+                        .then(|| "-TRYAGAIN later".into())
+                },
+            );
+            let mut client = rig.connect();
+            client.ask(&format!("CONFIG SET {name} 100000000"), 0);
+            let client = stays.then_some(client);
+            rig.await_request(&format!("{name} 1"), 0);
+            sleep(PATIENCE);
+            if has_rival {
+                assert_eq!(
+                    rig.connect()
+                        .ask(&format!("CONFIG SET {name} 200000000"), 1),
+                    "+OK"
+                );
+            }
+            assert_eq!(
+                rig.connect()
+                    .ask(&format!("CONFIG SET {other} 300000000"), 1),
+                "+OK"
+            );
+            is_over.store(true, SeqCst);
+            assert!(client.is_none_or(|mut it| it.read(1) == "+OK"));
+            assert!(await_clients(&rig, 0, 60));
+            let value = rig.nodes.port.ask(&format!("CONFIG GET {name}"));
+            assert!(
+                value.ends_with(&format!("$9 {expected}00000000")),
+                "{value}"
+            );
         }
-        assert_eq!(rig.connect().ask("CONFIG SET disk-rate 1MB", 1), "+OK");
-        is_over.store(true, SeqCst);
-        assert!(client.is_none_or(|mut it| it.read(1) == "+OK"));
-        assert!(await_clients(&rig, 0, 60));
-        let value = rig.nodes.port.ask(&format!("CONFIG GET {NAME}"));
-        assert!(value.ends_with(&format!("$1 {expected}")), "{value}");
     }
 }
