@@ -20,7 +20,7 @@ With ioredis 5.4.1 and no ready check, 9 of 10 transactions that did not await t
 
 **What else we tried.** go-redis 8 answers a refused `WATCH` with `unwatch`, so 6afcc741 took such a connection for that library's. With version 8.11.5, 1 of 200 `Watch`es then falsely succeeded, where 170 had.
 But ioredis sends `unwatch`, which has no key, to a random node, and so also to the one that has refused. Its next `WATCH` there got `-TRYAGAIN`.
-An independent test of the change showed that (`ioredis_unwatch`): with the defaults of ioredis 5.4.1, 11 and 8 of 40 clients lost a confirmed write after a second move, and none had before. We removed the marking. go-redis 8 is back at 170 of 200, as with 1ab5973c.
+An independent test of the change showed that (`ioredis_unwatch`): with the defaults of ioredis 5.4.1, 11 and 8 of 40 clients lost a confirmed write after a second move, and none had before. We removed the marking. All 40 transactions then aborted, in the one run that ended. Two others were cut off at 120 s on a busy machine. go-redis 8 is back at 170 of 200, as with 1ab5973c.
 
 **The cost.** A nameless go-redis waits 20 ms for each `-TRYAGAIN` at a former owner.
 
