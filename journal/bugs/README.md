@@ -10,6 +10,8 @@ A name such as `disk/dead_disk_counts` is that of a script from one of those. [T
 Many of these have [a test that is expected to fail](../../testing/expected-failures.md).
 
 - [left-by-the-new-follow](left-by-the-new-follow.md): Faults of the rebuilt `follow`, of which two are left
+- [messages-across-slots-out-of-order](messages-across-slots-out-of-order.md): A script across slots publishes after later writes to its keys
+- [leaver-misses-own-message](leaver-misses-own-message.md): A subscriber that leaves at once misses its own transaction's message
 - [local-cluster-cannot-roll-back](local-cluster-cannot-roll-back.md): A local cluster could not roll back to 0.6.0
 - [keyless-time-lags](keyless-time-lags.md): `TIME` lags by a hidden pause
 - [reboot-counts-old-lag](reboot-counts-old-lag.md): A reboot of every machine shortens lifetimes by the dates' earlier lag
@@ -68,6 +70,8 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [resent-pipeline-reversed](resent-pipeline-reversed.md): A write that is sent again runs after the ones behind it
 - [restore-on-full-disks](restore-on-full-disks.md): `restore` on full disks waits two minutes, and leaves half-built keys
 - [room-for-each-source](room-for-each-source.md): After repeated deaths during replays, a nearly empty node answered `-OOM`
+- [superseded-source-without-a-mark](superseded-source-without-a-mark.md): Inherited keys vanished after an accepted loss
+- [filled-disks-among-four-and-drain](filled-disks-among-four-and-drain.md): On filled disks, copies stick among four nodes, and `drain` moves no slots
 - [room-for-failures-missing](room-for-failures-missing.md): The room for two failures, or for a restart's copies, can be missing
 - [rust-transaction-unrouted](rust-transaction-unrouted.md): A Rust transaction whose commands share a first argument follows redirections until its timeout
 - [returned-slots-skip-the-roll](returned-slots-skip-the-roll.md): A confirmed message was lost while slots returned to a restarted node
