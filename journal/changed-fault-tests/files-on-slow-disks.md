@@ -13,6 +13,9 @@ A merge frees many segments at once, and their files go a moment later. With one
 
 The bug that it guards against left [4,200 files for 470 segments](../saturated-disks.md).
 
+**A second reader** found the old test wrong, and the new one at least as strict. With deletions slowed from 16 files for each job to 3, the new one failed 3 seeds of 12, and the old one none. With 2 they failed 12 and 11, and with 4 or more neither failed.
+That reader also accepted [wills-that-fit](wills-that-fit.md) and [waiting-for-the-bounds](waiting-for-the-bounds.md), and noted that a955b5ef had loosened the simulator's new test of the dates' step from 5 to 15 ms. A unit test has since replaced that one.
+
 ## The scene of a corrected clock
 
 086795c2 shortened a witness's delay from 10 ms to 1 in `clock_is_corrected_after_a_longer_pause`, so that the mutant `ConfirmIgnoresCorrection` shows. A second reader found that sound, but narrower. Both delays are now played.
