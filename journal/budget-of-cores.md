@@ -2,8 +2,10 @@
 
 **Summary.** A thread used to poll only while some cores looked idle. But polling is what fills them, so under a steady load all threads slept for 200 ms, polled for 200 ms, and so on.
 Now a node's budget of cores decides which threads it has, and a busy thread polls unless it measures that others keep taking its core.
-At the customer's load, a stock client's median read fell from 164–197 µs to 118–126. **Every aim is still missed, and a node takes one core more.** No thread was deleted: each that we could test earned its place.
-**The costs are not settled:** several came out worse, in runs that compared a slower kind of build with a release.
+At the customer's load, a stock client's median read fell from 164–168 µs to 91–100, and its p99 from about 1,070 to 471–750. Those are release builds on different visits to the machine, and the gain includes other changes.
+**Every aim is still missed, and a node takes one core more.** No thread was deleted: each that we could test earned its place.
+**Pipelined `GET`s through the proxy are probably slower,** by 12 and 26% in two series, and we do not know why. At a node they were 8% slower in one series, and level in the other.
+When 24 nodes lose three machines, the new build kept that test's limits in one run of three, and the old in two. [A trial's build](#what-misled-us) had shown far larger losses. Its slower writes with four nodes on 12 cores were not timed again.
 
 ## The table
 
@@ -68,26 +70,120 @@ With one port thread, none of these moved the median from 152–156: a core of i
 
 ## What it costs
 
-These are single runs on the quiet machine. **They compare the trial's build with a release,** which we had taken to matter little. With two cores a node both poll alike, so that row probably shows the build's own handicap.
+Release builds of 88878fe3 and af6511ba ran by turns, the old one first, on an otherwise idle virtual machine of 32 cores. There were two series of three pairs, and a cell has its runs in order. Times are in µs unless a row says otherwise.
+af6511ba also has the changes to witnesses, wills, the replay and merges, so **no row shows this change alone.**
 
-| | 88878fe3 | after |
+### The customer's load
+
+This is the load of [the table](#the-table), for 9 s, from the second series.
+
+| | 88878fe3 (all discounted) | af6511ba |
 |---|---|---|
-| beside 16 busy loops: a read's median and p99; a write's | 1,591, 9,156; 5,008, 24,534 | 722, 5,024; 3,330, 16,125, and then 498, 9,868; 2,926, 17,601 |
-| four nodes with default settings on 12 cores | 743, 5,414; 2,279, 7,595 | 327, 4,175; **2,740, 11,279** |
-| four cores for each node | 264, 1,004; 1,995, 5,538 | **452, 1,298; 2,636, 6,734** |
-| two cores for each, at half the load | 343, 1,026; 1,134, 2,270 | **831, 1,627; 1,993, 4,657** |
-| thousands a second: pipelined `GET`s; `SET`s; unpipelined `GET`s | 4,363; 158; 358 | **3,226**; 140; 338 |
-| a read through the proxy, with one master loaded: median, p99 | 99, 248 | **128, 362 and 128, 312** |
-| the same with two threads, on two cores and not four | | 131, 444 and 115, 370 |
-| pipelined `GET`s through the proxy | 1,665 | **511** |
-| 24 nodes that lose three machines: all keys back, ms; all in memory; processor seconds for a million requests | 175; 1,200; 377 | **229; 1,521; 556** |
+| seconds that the host withheld | 8.0, 23.4, 12.5 | 0.1, 0.2, 0.4 |
+| a read's median | 342, 555, 338 | 91, 99, 100 |
+| its p99 | 3,010, 6,203, 5,364 | 471, 750, 550 |
+| its p99.9 | 5,492, 14,392, 12,410 | 850, 2,829, 1,262 |
+| a write's median | 1,617, 3,269, 2,381 | 933, 1,044, 1,040 |
+| the same, in syncs | 4.2, 7.7, 6.7 | 2.4, 2.8, 2.4 |
+| a write's p99 | 7,357, 11,071, 10,249 | 3,075, 3,221, 4,404 |
+| cores for a server | 4.6, 4.6, 4.7 | **5.9, 5.9, 5.9** |
 
-Two changes followed, **and neither has been timed.** The proxy had yielded between any two of its tasks, and now does so once in 100 µs of waiting. And `local up` turns polling off for more than eight nodes with under two cores each, since the 24 had evidently all polled.
-We did not find the cause of the proxy's 511. On a busy machine, equal builds before and after made 284 and 218 against 262 and 255. The proxy keeps its four threads, since two would halve what it can carry.
+The host withheld time from each run of the old build and hardly any from the new, and we do not know why. So the fair comparison is with the old build's two quiet runs in the table above.
 
-An idle node took 2.4 and 2.3% of a core before, and 2.4 and 2.5% after, with equal builds. TLS, large values and a single core were not timed.
+### The Rust client, the proxy and large values
+
+These are the rest of the second series. The host withheld under a second from each benchmark of each run.
+
+```sh
+scatterback-bench traffic --nodes 4 --mix game --rate 30000 --keys 50000 --seconds 3
+scatterback-bench sidecar speed --durability disk --seconds 1 --rounds 1
+```
+
+For large values, each of four nodes got 500 requests a second, a fifth of them writes. Then one proxy got 500 in all. That generator checks only the kind and length of an answer.
+
+| | 88878fe3 | af6511ba |
+|---|---|---|
+| **`traffic`, from the Rust client;** none failed or was wrong | | |
+| a read's median | 114, 110, 103 | 85, 100, 108 |
+| its p99 | 473, 509, 413 | 302, 340, 432 |
+| its p99.9 | 1,130, 1,249, 587 | 422, 461, **3,717** |
+| a write's median | 956, 975, 868 | 805, 846, 911 |
+| its p99 | 3,320, 3,775, 1,855 | 1,529, 1,653, 1,706 |
+| the servers' processor time for a request | 624, 618, 626 | 634, 637, 637 |
+| **`sidecar speed`, at a node** | | |
+| a lone `GET`'s median | 100, 97, 89 | 80, 82, **108** |
+| its p99 | 245, 252, 242 | 213, 207, 246 |
+| a lone `SET`'s median | 746, 697, 709 | 476, 432, 564 |
+| pipelined `GET`s, thousands a second | 4,153, 4,347, 4,277 | **3,917, 4,157, 3,766** |
+| pipelined `SET`s | 281, 391, 282 | 421, 380, 349 |
+| the same, with one slot for each connection | 389, 412, 383 | 450, 434, 419 |
+| **`sidecar speed`, through the proxy** | | |
+| a lone `GET`'s median | 128, 96, 109 | 96, 83, 110 |
+| its p99 | 419, 477, 480 | 227, 213, 246 |
+| a lone `SET`'s median | 1,100, 810, 845 | 522, 578, 743 |
+| pipelined `GET`s, thousands a second | 1,652, 1,963, 1,666 | 1,687, **1,202, 1,464** |
+| pipelined `SET`s | 161, 219, 213 | 226, 230, 209 |
+| the same, with one slot for each connection | 428, 525, 439 | 531, 542, 453 |
+| **Values of 100 kB, at the nodes** | | |
+| a read's median | 507, 452, 536 | 502, 441, 503 |
+| its p99 | 1,278, 1,698, 1,720 | 1,415, 1,678, 1,452 |
+| a write's median | 2,475, 2,267, 2,779 | 2,247, 2,154, 2,403 |
+| its p99 | 6,667, 6,521, 7,470 | 6,876, 6,659, 6,797 |
+| pipelined `GET`s, thousands a second | 100, 115, 104 | 112, 109, 111 |
+| **Values of 100 kB, through the proxy** | | |
+| a read's median | 741, 679, 757 | 654, 611, 746 |
+| its p99 | 1,780, 1,850, 1,935 | 1,874, 1,271, **2,759** |
+| a write's median | 2,655, 2,505, 2,628 | 2,312, 2,126, 2,555 |
+| its p99 | 16,793, 16,456, 17,406 | 5,410, 5,786, 8,447 |
+| pipelined `GET`s, thousands a second | 6.4, 7.3, 6.2 | 7.0, 7.7, 7.0 |
+
+### Floods, few cores and a crash
+
+This is the first series. The cases of four nodes had a sixth of the keys, and 2 s each. The host withheld 3, 5 and 13 s from the old runs, and 6, 3 and 20 s from the new, so **discount the third of each cell.**
+
+| | 88878fe3 | af6511ba |
+|---|---|---|
+| **One master is loaded** | | |
+| a read through the proxy, median | 119, 87, 87 | 80, 82, 93 |
+| its p99 | 283, 214, 227 | 201, 229, 216 |
+| pipelined `GET`s through the proxy, thousands a second | 1,216, 1,791, 1,847 | 1,625, **1,036, 1,334** |
+| pipelined `GET`s at a node | 3,639, 4,440, 4,448 | 4,632, 4,455, 4,407 |
+| pipelined `SET`s at a node | 161, 155, 156 | **152, 149, 152** |
+| cores for a server meanwhile | 0.4 to 0.6 | **1.4** |
+| **Four cores for each node** | | |
+| a read's median | 302, 230, 228 | 121, 158, 141 |
+| its p99 | 1,153, 1,050, 1,123 | 538, **1,866**, 806 |
+| a write's median | 2,910, 1,639, 1,917 | 963, 1,528, 1,483 |
+| cores for a server | 3.2 | **3.6 to 3.7** |
+| **Two cores for each, at half the load** | | |
+| a read's median | 414, 330, 352 | 332, **459**, 364 |
+| its p99 | 1,100, 1,008, 1,061 | 931, **1,274**, 1,056 |
+| a write's median | 1,227, 1,066, 1,176 | 1,060, **1,384**, 1,133 |
+| **24 nodes lose three machines;** no answer was wrong | | |
+| all keys back, ms (the limit is 200) | 176, 194, 194 | **219**, 186, 196 |
+| the longest stall, ms | 90, 57, 59 | 61, 44, **99** |
+| all in memory, ms | 1,639, 1,209, 1,332 | 867, 893, 966 |
+| processor seconds for a million requests | 381, 378, 375 | 317, 319, 315 |
+| runs that kept every limit | 2 of 3 | **1 of 3** |
+
+The old build failed once by an excess wait of 51.8 ms for other keys, where the limit is 50. The new one failed by its 219 ms, and by an excess of 58.2 ms in the discounted run.
+
+Pipelined `GET`s through the proxy were slower in four of the six pairs, one of them discounted. The ranges overlap in both series, so the size of the loss is unsettled, and so is which change caused it. The proxy keeps its four threads, since two would halve what it can carry.
+
+An idle node took 2.4 and 2.3% of a core before, and 2.4 and 2.5% after, with equal builds. TLS and a single core were not timed.
+
+### What misled us
+
+We first compared single runs of the trial's build with a release, and took the kind of build to matter little. The median read seemed to rise from 264 to 452 with four cores a node, from 343 to 831 with two, and from 99 to 128 through the proxy.
+Pipelined `GET`s fell from 4,363 thousand a second to 3,226, and through the proxy from 1,665 to 511. The 24 nodes had all keys back in 229 ms and not 175, and took 556 processor seconds and not 377.
+
+Two changes followed. The proxy had yielded between any two of its tasks, and now does so once in 100 µs of waiting. And `local up` turns polling off for more than eight nodes with under two cores each, since the 24 had evidently all polled.
+af6511ba has both, so we cannot say how much they cured and how much was the build.
+
+Two cases were timed only in that way. Beside 16 busy loops, a read's median fell from 1,591 to 722 and 498, and its p99 went from 9,156 to 5,024 and 9,868.
+With four nodes at default settings on 12 cores, a read's median fell from 743 to 327, but **a write's rose from 2,279 to 2,740, and its p99 from 7,595 to 11,279.**
 
 ## What went wrong
 
-Two of our three visits to the idle machine met a starved host. In the first, even Valkey's median was 11 ms. Nodes with five pollers then fell up to 0.7 s behind. A rest may not help there, since only time lost in a yield counts.
+Two of our first three visits to the idle machine met a starved host. In the first, even Valkey's median was 11 ms. Nodes with five pollers then fell up to 0.7 s behind. A rest may not help there, since only time lost in a yield counts.
 We guessed that the serving thread's polling could go, and that pollers suffered from sharing cores with the kernel's workers. The figures above bore out neither.
