@@ -51,6 +51,8 @@ The mends of these had no independent test of their own. The changes to witnesse
 Thirteen scenarios of the audit passed at f6ab3a01, before the last mends, with seed 81011: 60 promises kept, none broken and 105 unchecked, in 9.2 million requests and 402 faults. `power-cut-confirmed` is among them.
 
 To find tests that fail by chance, we ran 839 of those that use real processes or sockets five times each, ten at once on eight cores. Only [one](bugs/reads-counted-late.md) ever failed.
+After the changes we ran them about twice more, twelve at once and beside three builds. `lettuce_rides_out_failures` then failed both times, with waits of 2.2 and 2.5 s after a kill, against a limit of 2.
+Its Java service made a fifth of its usual requests. On four cores of its own, it passed four times with waits of at most 0.7 s. On one shared core, the wait after a pause was 1.1 to 2.7 s before the changes and 1.1 to 2.0 after. We lost that comparison's figures for the kill.
 
 ## Leads that nobody has followed
 

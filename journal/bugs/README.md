@@ -18,7 +18,6 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [hsetex-pipeline-is-slow](hsetex-pipeline-is-slow.md): A pipeline of `HSETEX` on one hash is slow through a proxy
 - [reads-counted-late](reads-counted-late.md): A test compared a count of reads that was still on its way
 - [scars-after-the-ending](scars-after-the-ending.md): Slots were refused again after `torn` had ended all refusals
-- [repairs-on-filled-disks](repairs-on-filled-disks.md): Repairs on filled disks stop deletes, and use up the reserve
 - [one-crash-closes-subscribers](one-crash-closes-subscribers.md): One crash closed the subscribers of a channel with several publishing masters
 - [repairs-on-filled-disks](repairs-on-filled-disks.md): Repairs on filled disks stopped deletes, and used up the reserve
 - [open-since-0.6.0](open-since-0.6.0.md): Bugs of 0.6.0 that have only an expected failure
@@ -141,9 +140,6 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [hidden-pause-keeps-client](hidden-pause-keeps-client.md): A hidden pause kept a client present that had left
 - [convoy-word](convoy-word.md): A script ran six times if its own error began with `CONVOY`
 - [comma-in-a-time](comma-in-a-time.md): `60,000ms` was read as 60 ms
-- [large-trade-never-ends](large-trade-never-ends.md): A large request across slots never ended on a busy machine
-- [only-room-is-shunned](only-room-is-shunned.md): Slots waited although a shunned node had room for them
-- [rate-read-from-excerpt](rate-read-from-excerpt.md): `CONFIG SET disk-rate` read only the start of its value
 - [pause-returns-early](pause-returns-early.md): A test went on before its paused node had stopped
 - [keeper-holds-ports](keeper-holds-ports.md): A keeper that started late still had its node's ports
 - [late-answers-bar-datagrams](late-answers-bar-datagrams.md): Late answers passed for lost datagrams
@@ -154,7 +150,6 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [probation-starts-again](probation-starts-again.md): The day before the feature level rises began again with each coordinator
 - [stall-leaps-the-time](stall-leaps-the-time.md): A coordinator's stall set the cluster's time ahead by seconds
 - [stale-offset-leads](stale-offset-leads.md): A door's dates ran ahead with its crystal
-- [step-reverses-closes](step-reverses-closes.md): A step of the wall clock reversed two closes
 - [correction-ages-a-write](correction-ages-a-write.md): A correction of a door's clock made a write seem older
 - [heir-without-time-drops-writes](heir-without-time-drops-writes.md): An heir without the time left out a write that had no rival
 - [stranger-holds-writes](stranger-holds-writes.md): Wrong logins slowed every write at a proxy
