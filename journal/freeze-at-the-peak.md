@@ -4,6 +4,7 @@
 After a crash, half of the waiting requests were answered at 150 ms, where this network needs 49. The longest wait was 217 ms, but **with no fault at all it is about 165.**
 No machine was busy. They waited for round trips, which the load triples, and for heirs that had no directories, since wills did not fit a nearly full cluster.
 They now do, which [took the typical waiting request from 117 ms to 94](#the-table-again), and hardly changed the longest wait.
+Meanwhile [1,000 nodes on one machine became slower](#a-thousand-nodes-before-and-after-these-changes), probably through another change.
 
 ## The questions
 
@@ -199,3 +200,37 @@ There was then time for one run of each workload with 18f5b8b9. **So we have not
 | | 18f5b8b9 | **fails:** keys must be back in 200 | 186, 203, 148 | 870, 731, 429 | 76 |
 | `rack` | 0.6.0 | passes | 303 | 644 | 83 |
 | | 18f5b8b9 | passes | 354 | 634 | 114 |
+
+## A thousand nodes, before and after these changes
+
+**`thousand-promise` has become worse, although it failed before too.** We compared 1ab5973c, from before this round's work on speed, with 962cf13e. Both were release builds, and ran alternately on an otherwise idle virtual machine of 32 cores.
+No answer was wrong. Times are ms. Keys must be back in 2,000, and other keys may wait 1,000. *Withheld* is how long the virtual processors waited for the host's in the whole run, and the share of their time during the traffic.
+
+| seed | build | failed checks | all keys back: kill, cut | other keys' longest wait | median read | requests a second | processor seconds for a million | nodes declared dead, for 2 faults | withheld |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | 1ab5973c | could not load its keys | | | | | | 0 | 351 s |
+| 1 | 962cf13e | keys back, other keys, rate | 2,574, 1,619 | 4,441 | 551 | 23,789 | 779 | **483** | 220 s, 9.8% |
+| 2 | 1ab5973c | other keys | 602, 554 | 1,363 | 1.5 | 29,994 | 750 | 2 | 7 s, 0.7% |
+| 2 | 962cf13e | keys back, other keys, rate | 2,507, 1,689 | 2,019 | 267 | 26,115 | 811 | 2 | 55 s, 2.1% |
+| 3 | 1ab5973c | other keys | 691, 572 | 1,203 | 1.9 | 29,993 | 757 | 2 | 21 s, 0.8% |
+| 3 | 962cf13e | other keys | 642, 1,777 | 1,303 | 26 | 29,872 | 822 | 2 | 1 s, 0.1% |
+
+The first pair met a starved host, and compares nothing. In it, the nodes of 1ab5973c reported a failed disk 304 times. With 962cf13e there were 483 verdicts, and the node that was cut off had 7,780 slots.
+The referee counted no false death in any run, so we suppose that those came before the traffic. We did not keep their times.
+
+**The last pair is the best evidence, since the host favoured the new build.** That still took 8% more processor time for a request, as it did in the second pair, and its median read took 14 times as long.
+More of its requests were slow before any fault too: 60,000 took over 20 ms, against 38,000. So ordinary work costs more, on a machine that had nothing to spare.
+
+**The suspect is b90c3e59, which keeps room for a lost disk.** Since then `Space::follow_map` counts the members that are up, and `Backup::poll` calls it in every turn. So each turn of each backup walks a tree of 1,000 members.
+[A search of the same kind](bugs/thousand-on-one-machine.md) has slowed this workload before, and the test for that counts only the searches for a node's own name. The count is needed only when the map changes.
+**We found this by reading, and have neither profiled it nor timed a build without it.**
+
+We had first suspected five other commits. None of them was timed alone.
+
+| commit | why it is less likely |
+|---|---|
+| 1f8a9c8e, patience | No log of the six runs says that a pulse had stopped or come back, so the changed rule never applied. |
+| 5184a034, sealing at once | It acts only after a death, and brings the seals forward by 20 ms. |
+| ca424fd3, wills | It changes who inherits, and adds nothing to an ordinary request. It may give a master more heirs. |
+| e0e98d31, polling | These nodes get `--spin off` and no further threads. Before, they could poll only while cores were idle. |
+| 89147944, witnesses | The referee's client asks no witnesses. |
