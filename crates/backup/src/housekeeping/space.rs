@@ -58,6 +58,8 @@ pub struct Space {
     window_bytes: Option<u64>,
     /// In the cluster, with this one.
     disks: u64,
+    /// That of the map from which those two come.
+    map_version: Option<u64>,
     held: Held,
     room_bytes: Option<u64>,
     is_disk_low: bool,
@@ -74,6 +76,7 @@ impl Space {
             segment_bytes: segment_bytes as u64,
             window_bytes: None,
             disks: 0,
+            map_version: None,
             held: Held::default(),
             room_bytes: None,
             is_disk_low: false,
@@ -84,6 +87,10 @@ impl Space {
     }
 
     pub fn follow_map(&mut self, map: &ClusterMap) {
+        // This runs in every turn, and a large cluster's members take long to count.
+        if self.map_version.replace(map.version) == Some(map.version) {
+            return;
+        }
         let segments = (COPIES * copies::window_segments(map)) as u64;
         self.window_bytes = (map.feature_level >= FeatureLevel::RELEASE_0_7)
             .then_some(segments * self.segment_bytes);
