@@ -4,7 +4,7 @@
 After a crash, half of the waiting requests were answered at 150 ms, where this network needs 49. The longest wait was 217 ms, but **with no fault at all it is about 165.**
 No machine was busy. They waited for round trips, which the load triples, and for heirs that had no directories, since wills did not fit a nearly full cluster.
 They now do, which [took the typical waiting request from 117 ms to 94](#the-table-again), and hardly changed the longest wait.
-Meanwhile [1,000 nodes on one machine became slower](#a-thousand-nodes-before-and-after-these-changes), probably through another change.
+Meanwhile [1,000 nodes on one machine became slower](#a-thousand-nodes-before-and-after-these-changes), through another change, which is [mended](bugs/members-counted-every-turn.md).
 
 ## The questions
 
@@ -203,7 +203,7 @@ There was then time for one run of each workload with 18f5b8b9. **So we have not
 
 ## A thousand nodes, before and after these changes
 
-**`thousand-promise` has become worse, although it failed before too.** We compared 1ab5973c, from before this round's work on speed, with 962cf13e. Both were release builds, and ran alternately on an otherwise idle virtual machine of 32 cores.
+**`thousand-promise` became worse, although it failed before too.** We compared 1ab5973c, from before this round's work on speed, with 962cf13e. Both were release builds, and ran alternately on an otherwise idle virtual machine of 32 cores.
 No answer was wrong. Times are ms. Keys must be back in 2,000, and other keys may wait 1,000. *Withheld* is how long the virtual processors waited for the host's in the whole run, and the share of their time during the traffic.
 
 | seed | build | failed checks | all keys back: kill, cut | other keys' longest wait | median read | requests a second | processor seconds for a million | nodes declared dead, for 2 faults | withheld |
@@ -223,7 +223,7 @@ More of its requests were slow before any fault too: 60,000 took over 20 ms, aga
 
 **The suspect is b90c3e59, which keeps room for a lost disk.** Since then `Space::follow_map` counts the members that are up, and `Backup::poll` calls it in every turn. So each turn of each backup walks a tree of 1,000 members.
 [A search of the same kind](bugs/thousand-on-one-machine.md) has slowed this workload before, and the test for that counts only the searches for a node's own name. The count is needed only when the map changes.
-**We found this by reading, and have neither profiled it nor timed a build without it.**
+We found this by reading. [Without it](bugs/members-counted-every-turn.md), the median read is 1 to 2 ms again, and two runs of three pass.
 
 We had first suspected five other commits. None of them was timed alone.
 

@@ -48,7 +48,7 @@ Five independent tests of about 25 minutes each tried the changes to reads, will
 
 The mends of these had no independent test of their own. The changes to witnesses held, in 3.06 million checked reads under faults and about 950 hidden pauses. So did those to freeing, in 6.3 million reads across 355 verdicts.
 
-Thirteen scenarios of the audit passed at f6ab3a01, before the last mends, with seed 81011: 60 promises kept, none broken and 105 unchecked, in 9.2 million requests and 402 faults. `power-cut-confirmed` is among them.
+Thirteen scenarios of the audit passed at f6ab3a01, before the last mends, with seed 81011: 60 promises kept, none broken and 105 unchecked, in 9.2 million requests and 402 faults. `power-cut-confirmed` is among them. Ten of them passed again at 962cf13e, after the mends, with seed 81031.
 
 To find tests that fail by chance, we ran 839 of those that use real processes or sockets five times each, ten at once on eight cores. Only [one](bugs/reads-counted-late.md) ever failed.
 After the changes we ran them about twice more, twelve at once and beside three builds. `lettuce_rides_out_failures` then failed both times, with waits of 2.2 and 2.5 s after a kill, against a limit of 2.

@@ -16,6 +16,7 @@ Many of these have [a test that is expected to fail](../../testing/expected-fail
 - [keyless-time-lags](keyless-time-lags.md): `TIME` lags by a hidden pause
 - [reboot-counts-old-lag](reboot-counts-old-lag.md): A reboot of every machine shortens lifetimes by the dates' earlier lag
 - [hsetex-pipeline-is-slow](hsetex-pipeline-is-slow.md): A pipeline of `HSETEX` on one hash is slow through a proxy
+- [members-counted-every-turn](members-counted-every-turn.md): Each turn of a backup counted all members
 - [reads-counted-late](reads-counted-late.md): A test compared a count of reads that was still on its way
 - [scars-after-the-ending](scars-after-the-ending.md): Slots were refused again after `torn` had ended all refusals
 - [one-crash-closes-subscribers](one-crash-closes-subscribers.md): One crash closed the subscribers of a channel with several publishing masters
